@@ -8,8 +8,8 @@
 column.
 
 **Fix:** It is traced through both. `coalesce` takes the home of the operand that it returns, and another expression all
-homes. A `varchar` column `cutwise_node` counts. `EXCEPT ALL` and `INTERSECT ALL` combine rows of several homes, so they
-must still select `cutwise_node`, as `DISTINCT` must.
+homes. A `varchar` column `cutwise_node` counts. In a model, `EXCEPT ALL` and `INTERSECT ALL` number the copies of a row
+in the order of their homes instead of counting them. `DISTINCT` must still select `cutwise_node`.
 
 **Cost:** None.
 

@@ -8,7 +8,7 @@ recursion lost that of its first operand.
 **Cause:** The iteration index could not pass those operators, and was the only key.
 
 **Fix:** Such a step is joined with the maximum index of the previous rows. The first operand's keys order the first
-iteration. Rows within a later iteration still have no order.
+iteration. A later row inherits those keys, unless the step groups, sorts or has a union.
 
 **Cost:** One aggregate for each iteration of such a step, if the order is read.
 

@@ -64,5 +64,4 @@ pub use session::{CancelHandle, Session};
 pub use test_cluster::TestCluster;
 pub use transaction::TransactionStatus;
 
-/// The name of a cluster's only database.
-pub const DATABASE_NAME: &str = "cutwise";
+pub use cutwise_sql::DATABASE_NAME;

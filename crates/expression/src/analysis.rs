@@ -1,5 +1,6 @@
 //! Conservative properties of expressions, on which the validity of plan rewrites depends.
 
+use cutwise_types::calendar::Infinity;
 use cutwise_types::{DataType, TimeZone, Value};
 
 use crate::coerce::is_identity_cast;
@@ -42,9 +43,29 @@ impl Expr {
         }
     }
 
-    /// Whether evaluation may raise an error for some row.
+    /// Whether evaluation may raise an error for some row, except as in [`Self::can_hit_limit`].
     pub fn can_fail(&self) -> bool {
         self.get_arguments().iter().any(Self::can_fail) || !self.is_total_call()
+    }
+
+    /// Whether a call that [`Self::can_fail`] accepts fails for contrived arguments: its result may
+    /// exceed the size limit of a value, or it computes with a time that may be at an end of the
+    /// calendar. A column that `is_trusted` holds no such time.
+    pub fn can_hit_limit(&self, is_trusted: &impl Fn(ColumnId) -> bool) -> bool {
+        use Function::{Array, Cast, Datetime, Text, Zoned};
+        let Some((function, arguments)) = self.as_call() else { return false };
+        let is_untrusted = |argument: &Self| {
+            !argument.is_constant() && !argument.as_column().is_some_and(is_trusted)
+        };
+        let has_limit = match function {
+            Datetime(_) | Zoned(_) => arguments.iter().any(is_untrusted),
+            Cast => arguments[0].get_type().get_element_type().is_some(),
+            Text(function) => !function.has_bounded_result(),
+            Array(function) => !function.has_bounded_result(),
+            _ => false,
+        };
+        has_limit && !self.is_constant() && !self.can_fail()
+            || arguments.iter().any(|argument| argument.can_hit_limit(is_trusted))
     }
 
     /// Whether the outermost call succeeds for all values of its non-literal arguments.
@@ -95,14 +116,16 @@ impl Expr {
                 | Zoned(ZonedFunction::Extract | ZonedFunction::DatePart | ZonedFunction::DateTrunc),
                 [unit @ Self::Literal { .. }, source, zone @ ..],
             ) if source.get_type().is_datetime() && zone.iter().all(Self::is_constant) => {
-                // An invalid unit fails for every value.
-                let sample = Self::literal(Value::Integer(0), source.get_type().clone());
-                evaluate_constant(&Self::call(
-                    function,
-                    [&[unit.clone(), sample], zone].concat(),
-                    self.get_type().clone(),
-                ))
-                .is_ok()
+                // An invalid unit fails for every value, and a numeric year fails for `infinity`.
+                let source_type = source.get_type();
+                let infinity = (*source_type != DataType::Time)
+                    .then(|| Infinity::Positive.to_integer(source_type));
+                [0].into_iter().chain(infinity).all(|value| {
+                    let sample = Self::literal(Value::Integer(value), source_type.clone());
+                    let arguments = [&[unit.clone(), sample], zone].concat();
+                    evaluate_constant(&Self::call(function, arguments, self.get_type().clone()))
+                        .is_ok()
+                })
             }
             _ => function.is_comparison(),
         }
@@ -131,6 +154,25 @@ impl Expr {
             ) => arguments.iter().map(|argument| Some(argument.bound_digit_count()? + 1)).sum(),
             _ => None,
         }
+    }
+}
+
+impl TextFunction {
+    /// Whether the result is short, or no larger than an argument.
+    fn has_bounded_result(self) -> bool {
+        use TextFunction::*;
+        matches!(self, Length | OctetLength | BitLength | Strpos | StartsWith | Ascii | ToHex | Md5)
+            || matches!(self, Lower | Upper | Initcap | Reverse)
+            || matches!(self, Left | Right | Trim | TrimLeft | TrimRight)
+    }
+}
+
+impl ArrayFunction {
+    /// Whether the result is short, or no larger than an argument.
+    fn has_bounded_result(self) -> bool {
+        use ArrayFunction::*;
+        matches!(self, Contains | ContainedBy | Overlaps | Cardinality | Length | Lower)
+            || matches!(self, Subscript | Slice | Dimensions | Remove)
     }
 }
 

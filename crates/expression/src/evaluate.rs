@@ -284,12 +284,11 @@ impl Rows<'_> {
         if !is_needed.contains(&false) {
             return self.evaluate(expr);
         }
-        // `can_fail` disregards results that no type can represent, such as the year of `infinity`.
-        if !expr.can_fail() {
-            match self.evaluate(expr) {
-                Err(error) if error.state == cutwise_types::SqlState::UNSUPPORTED => {}
-                result => return result,
-            }
+        // A row that is not needed may still hit a limit.
+        if !expr.can_fail()
+            && let Ok(result) = self.evaluate(expr)
+        {
+            return Ok(result);
         }
         let positions = find_set_indexes(is_needed);
         let mut output = BranchMerger::new(self.row_count);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
+use cutwise_types::{Error, NodeId, NodeSet, Numeric, Result, SqlState, TableId};
 use tokio::time::Instant;
 
 use crate::{Failure, Fault, Stale};
@@ -116,7 +116,7 @@ pub(crate) fn decide_retry(
     let unavailable_since = state.unavailable_since.take().unwrap_or(attempt.start_time);
     let (mut refresh, mut is_delayed) = (None, false);
     match attempt.failure {
-        Failure::Error(error) if state.work_around_error(error.state) => {}
+        Failure::Error(error) if state.work_around_error(&error) => {}
         Failure::Error(error) => return Err(error),
         Failure::Fault(Fault::Unavailable(error)) => {
             if attempt.end_time - unavailable_since >= limits.unavailable_timeout {
@@ -159,13 +159,19 @@ pub(crate) fn decide_retry(
 
 impl RetryState {
     /// Returns whether another attempt may avoid an error with `sql_state`.
-    fn work_around_error(&mut self, sql_state: SqlState) -> bool {
+    fn work_around_error(&mut self, error: &Error) -> bool {
         let feedback = &mut self.feedback;
-        match sql_state {
-            // The row that overflowed may be one that a join discards.
+        match error.state {
+            // The row or the partial sum that overflowed may be one that a join discards.
             SqlState::OUT_OF_RANGE | SqlState::DATETIME_OVERFLOW => {
+                // Partial sums of integers have a wider type, so they do not overflow.
+                let may_be_partial_sum = error.state == SqlState::DATETIME_OVERFLOW
+                    || error.message.contains(&Numeric::create_overflow_error().message);
                 std::mem::take(&mut feedback.allows_speculative_arithmetic)
+                    || may_be_partial_sum && std::mem::take(&mut feedback.allows_eager_aggregation)
             }
+            // So may the row from whose infinite time a field was extracted.
+            SqlState::UNSUPPORTED => std::mem::take(&mut feedback.allows_speculative_arithmetic),
             // A product does not distribute over a sum with an infinite operand.
             SqlState::FLOATING_POINT_EXCEPTION => {
                 std::mem::take(&mut feedback.allows_eager_aggregation)
@@ -249,6 +255,7 @@ mod tests {
     fn an_error_is_retried_only_while_a_workaround_remains() {
         for (sql_state, expected_index) in [
             (SqlState::OUT_OF_RANGE, 1),
+            (SqlState::UNSUPPORTED, 1),
             (SqlState::FLOATING_POINT_EXCEPTION, 0),
             (SqlState::DATA_CORRUPTED, MAX_CORRUPTION_COUNT),
             (SqlState::CANCELLED, 0),

@@ -77,7 +77,7 @@ fn plan_with_options(
     let root = bind_shared_values(&root);
     let routed = route_plan(&planner, &root, &homes)?;
     let refusal = check_time_budget(&planner, &routed).err();
-    let max_join_time = choose_max_join_time(&planner, &root, &routed.plan.root);
+    let max_join_time = choose_max_join_time(&planner, &root, &routed.plan.root)?;
     let decompositions = list_decompositions(&root);
     let busy_seconds: f64 = routed
         .exchanges

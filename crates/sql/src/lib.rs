@@ -15,6 +15,7 @@ mod predicate;
 mod properties;
 mod row_order;
 mod statement;
+mod substitution;
 
 pub use access::{AccessStatement, GrantSubject, Privilege, RoleChange, RoleOptions};
 pub use binder::{
@@ -32,3 +33,6 @@ pub use statement::{
     CopyFormat, CopyIn, CopyOptions, FetchDirection, Insert, IsolationLevel, Modification,
     OnConflict, OutputColumn, Query, Returning, Signal, Statement, TransactionModes,
 };
+
+/// The name of a cluster's only database.
+pub const DATABASE_NAME: &str = "cutwise";

@@ -6,6 +6,7 @@ use cutwise_algebra::{
     may_vary, pass_fields,
 };
 use cutwise_expression::{ColumnId, Expr, Field, Function};
+use cutwise_runtime::check_cancellation;
 use cutwise_types::{DataType, Error, Result};
 
 use crate::parser::create_limit_error;
@@ -15,12 +16,15 @@ use crate::row_order::{OrderDemand, declare_order};
 
 /// Views, CTEs and some expressions are copied where they are used, which nesting compounds.
 const MAX_COPIED_NODES: usize = 1_000_000;
+/// Bounds the sum of the substitutions into predicates, which are optional.
+const MAX_PREDICATE_GROWTH_NODES: usize = 200_000;
 
 #[derive(Default)]
 pub struct PlanFactory {
     pub columns: ColumnAllocator,
     relation_count: u32,
     copied_node_count: usize,
+    predicate_growth_node_count: usize,
 }
 
 impl PlanFactory {
@@ -39,11 +43,18 @@ impl PlanFactory {
     }
 
     pub fn record_copy(&mut self, node_count: usize) -> Result<()> {
+        check_cancellation()?;
         self.copied_node_count += node_count;
         if self.copied_node_count > MAX_COPIED_NODES {
             return Err(create_limit_error("expanded plan nodes", MAX_COPIED_NODES));
         }
         Ok(())
+    }
+
+    /// Returns whether the statement's predicates may grow by `node_count` more.
+    pub fn try_record_growth(&mut self, node_count: usize) -> bool {
+        self.predicate_growth_node_count += node_count;
+        self.predicate_growth_node_count <= MAX_PREDICATE_GROWTH_NODES
     }
 
     /// Copies `plan` with new ids for the columns and relations that it defines.

@@ -4,12 +4,16 @@ use std::collections::BTreeSet;
 
 use cutwise_algebra::{JoinKind, Plan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr, Function};
+use cutwise_runtime::check_cancellation;
 use cutwise_types::{Result, TableId};
 
 use crate::parser::create_limit_error;
 use crate::predicate::{ColumnSet, count_nodes, references_any};
+use crate::substitution::measure_extent;
 
 const MAX_PLAN_DEPTH: usize = 400;
+/// One level of syntax binds to a few calls, and rewrites substitute expressions into others.
+pub const MAX_EXPRESSION_DEPTH: usize = 1_000;
 
 /// The stored columns that are declared `NOT NULL`.
 pub type NotNullColumns = BTreeSet<(TableId, usize)>;
@@ -85,11 +89,31 @@ pub fn measure_size(plan: &Plan) -> usize {
     size
 }
 
+/// Every loop that deepens a plan calls this, so it is also where such a loop is cancelled.
 pub fn check_depth(plan: Plan) -> Result<Plan> {
+    check_cancellation()?;
     if measure_depth(&plan) > MAX_PLAN_DEPTH {
         return Err(create_limit_error("nested plan operators", MAX_PLAN_DEPTH));
     }
     Ok(plan)
+}
+
+/// Bounds the recursion of every later pass over the expressions of `plan`, on any node.
+pub fn check_expression_depth(plan: Plan) -> Result<Plan> {
+    let mut depth = 0;
+    plan.visit_operators(&mut |operator| {
+        for expr in operator.list_expressions() {
+            depth = depth.max(measure_extent(expr, &|_| None).depth);
+        }
+    });
+    check_call_depth(depth).map(|()| plan)
+}
+
+pub fn check_call_depth(depth: usize) -> Result<()> {
+    if depth > MAX_EXPRESSION_DEPTH {
+        return Err(create_limit_error("nested calls in one expression", MAX_EXPRESSION_DEPTH));
+    }
+    Ok(())
 }
 
 fn measure_depth(plan: &Plan) -> usize {

@@ -72,3 +72,11 @@ pub struct ViewEnvironment {
     /// The time zone of `TIMESTAMPTZ` literals without an offset.
     pub time_zone: String,
 }
+
+impl ViewEnvironment {
+    /// Returns the key in `column_counts` of the table `name` of the schema `cutwise`. It has a
+    /// character that no user relation's name has.
+    pub fn format_system_key(name: &str) -> String {
+        format!("cutwise\0{name}")
+    }
+}

@@ -6,6 +6,7 @@ mod commands;
 mod connections;
 mod copy_targets;
 mod credentials;
+mod deep_statements;
 mod harness;
 mod lifecycle;
 mod node_files;

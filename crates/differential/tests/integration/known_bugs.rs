@@ -14,18 +14,6 @@ fn known_bug_sum_of_negative_zero() {
 }
 
 #[test]
-#[should_panic(expected = "22003")]
-fn known_bug_negative_oid() {
-    assert_file_passes("negative_oid");
-}
-
-#[test]
-#[should_panic(expected = "42601")]
-fn known_bug_join_nested_without_parentheses() {
-    assert_file_passes("join_nested_without_parentheses");
-}
-
-#[test]
 #[should_panic(expected = "53200")]
 fn known_bug_shared_window_array() {
     assert_file_passes("shared_window_array");

@@ -45,5 +45,6 @@ mod stale_catalogs;
 mod stored_metadata;
 mod system_tables;
 mod transactions;
+mod view_barriers;
 mod voter_outages;
 mod writes;

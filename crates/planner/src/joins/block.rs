@@ -80,7 +80,7 @@ pub fn is_join_tree(plan: &Plan, ignores_duplicates: bool) -> bool {
     }
 }
 
-/// Whether `expr` raises no error but overflow.
+/// Whether `expr` raises no error but overflow, which includes a field of an infinite time.
 fn can_only_overflow(expr: &Expr) -> bool {
     use MathFunction::{Abs, Ceil, Floor, Round, Sign, Trunc};
     let Some((function, arguments)) = expr.as_call() else { return true };
@@ -88,7 +88,8 @@ fn can_only_overflow(expr: &Expr) -> bool {
     let is_safe_call = match function {
         Function::Add | Function::Subtract | Function::Multiply | Function::Negate => true,
         Function::Math(Abs | Ceil | Floor | Round | Sign | Trunc) => true,
-        Function::Datetime(DatetimeFunction::DateBin) => arguments[0].is_constant(),
+        Function::Datetime(DatetimeFunction::DateBin | DatetimeFunction::Extract)
+        | Function::Zoned(ZonedFunction::Extract) => arguments[0].is_constant(),
         Function::Text(TextFunction::Substring) => {
             get_number(2).is_some_and(|length| length >= 0.0)
         }

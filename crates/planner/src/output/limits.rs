@@ -23,11 +23,12 @@ pub fn compute_tolerated_seconds(plan_cost: Cost) -> f64 {
 }
 
 /// Keeps three significant bits, so that the plans of similar queries compress each other.
-/// A `limit` of NaN gives the largest limit.
-fn round_limit(limit: f64) -> u64 {
-    let limit = if limit.is_nan() { f64::INFINITY } else { limit };
+fn round_limit(limit: f64) -> Result<u64> {
+    if limit.is_nan() {
+        return Err(Error::internal("the planner computed a limit that is not a number"));
+    }
     let limit = limit.clamp(8.0, 1e18) as u64;
-    limit.next_multiple_of(1 << (limit.ilog2() - 2))
+    Ok(limit.next_multiple_of(1 << (limit.ilog2() - 2)))
 }
 
 /// `operator` is an exchange of `input`, or a lookup that has its `expected_bytes`. Unless its route
@@ -39,19 +40,19 @@ pub fn choose_size_limit(
     transfer: &Transfer,
     input: &Candidate,
     is_packed: bool,
-) -> SizeLimit {
+) -> Result<SizeLimit> {
     let tolerated_seconds = compute_tolerated_seconds(plan_cost);
     if let (Plan::Lookup(lookup), Some(collective)) = (operator, &transfer.collective) {
         let rate = planner.context.graph.get_cut_capacity(collective.root, &input.nodes);
         let expected_bytes = lookup.limit.expected_bytes as f64;
         // The plan's cost lacks the fill.
         let tolerated_bytes = expected_bytes / 2.0 + tolerated_seconds * rate;
-        return SizeLimit {
-            expected_bytes: round_limit(expected_bytes),
-            tolerated_bytes: round_limit(tolerated_bytes),
-            sender_bytes: round_limit(expected_bytes + ABORT_RATIO * tolerated_bytes),
+        return Ok(SizeLimit {
+            expected_bytes: round_limit(expected_bytes)?,
+            tolerated_bytes: round_limit(tolerated_bytes)?,
+            sender_bytes: round_limit(expected_bytes + ABORT_RATIO * tolerated_bytes)?,
             ..lookup.limit
-        };
+        });
     }
     let (mut expected_bytes, mut expected_seconds) = (transfer.total_bytes, transfer.busy_seconds);
     if transfer.collective.is_some() {
@@ -88,20 +89,24 @@ pub fn choose_size_limit(
     };
     // Fewer bytes take less time than a new attempt.
     let min_bytes = (REPLANNING_SECONDS + plan_cost.latency_seconds) * planner.network.link_rate;
-    SizeLimit {
-        sender_bytes: round_limit(sender_bytes.max(min_bytes)),
-        expected_bytes: round_limit(expected_bytes),
-        tolerated_bytes: round_limit(tolerated_seconds * rate),
+    Ok(SizeLimit {
+        sender_bytes: round_limit(sender_bytes.max(min_bytes))?,
+        expected_bytes: round_limit(expected_bytes)?,
+        tolerated_bytes: round_limit(tolerated_seconds * rate)?,
         counts_keys,
         fingerprint: input.get_fingerprint(),
-    }
+    })
 }
 
 /// Returns the most CPU time that a join of `root`, lowered to `plan`, may take on one rank.
-pub fn choose_max_join_time(planner: &Planner, root: &Candidate, plan: &Plan) -> Option<Duration> {
+pub fn choose_max_join_time(
+    planner: &Planner,
+    root: &Candidate,
+    plan: &Plan,
+) -> Result<Option<Duration>> {
     let stops_join = |plan: &Plan| matches!(plan, Plan::Sort { input, limit: Some(_), .. } if streams_join(input));
     if plan.contains_operator(&stops_join) {
-        return None;
+        return Ok(None);
     }
     let budget_seconds = planner.context.time_budget.as_secs_f64();
     let compute_seconds = root.cost.get_elapsed_compute_seconds();
@@ -113,7 +118,7 @@ pub fn choose_max_join_time(planner: &Planner, root: &Candidate, plan: &Plan) ->
         max_seconds = max_seconds
             .min(compute_seconds + ABORT_RATIO * compute_tolerated_seconds(root.cost) / 2.0);
     }
-    Some(Duration::from_millis(round_limit(1e3 * max_seconds)))
+    Ok(Some(Duration::from_millis(round_limit(1e3 * max_seconds)?)))
 }
 
 /// Whether a consumer of `plan` that needs no more rows stops a join.
@@ -155,7 +160,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn undefined_limit_is_the_largest() {
-        assert_eq!(round_limit(f64::NAN), round_limit(f64::MAX));
+    fn undefined_limit_is_an_error() {
+        assert_eq!(round_limit(f64::NAN).unwrap_err().state, SqlState::INTERNAL);
+        assert_eq!(round_limit(f64::INFINITY), round_limit(f64::MAX));
     }
 }

@@ -132,7 +132,7 @@ impl Router<'_> {
             let route_index = self.add_exchange(transfer, input, &candidate.nodes)?;
             let is_packed = self.routes[route_index].trees.len() > 1;
             let limit =
-                choose_size_limit(self.planner, self.plan_cost, &plan, transfer, input, is_packed);
+                choose_size_limit(self.planner, self.plan_cost, &plan, transfer, input, is_packed)?;
             fill_transfer(&mut plan, limit, input, route_index);
         }
         let first_input_index = self.exchanges.len();

@@ -4,7 +4,7 @@
 //! in a `VARCHAR` whose length identifies the type and is too large for a declaration. The binder
 //! converts a name to its OID where a cast, a comparison or a function needs that.
 
-use cutwise_expression::{Coercion, Expr, Operand, Resolver, evaluate_constant};
+use cutwise_expression::{Coercion, Expr, Function, Operand, Resolver, evaluate_constant};
 use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, SqlState, Text, Value};
 use sqlparser::ast;
 
@@ -200,8 +200,22 @@ impl Binder<'_> {
             return self.convert_to_oid(operand.into_expr(), kind);
         }
         self.infer_parameter_type(syntax, &DataType::BigInt);
+        let is_signed =
+            is_text || matches!(operand.get_type(), Some(DataType::SmallInt | DataType::Integer));
         let coercion = if is_text { Coercion::Explicit } else { Coercion::Implicit };
-        self.resolver.coerce(operand, &DataType::BigInt, coercion)
+        let number = self.resolver.coerce(operand, &DataType::BigInt, coercion)?;
+        if is_signed { self.reinterpret_as_unsigned(number) } else { Ok(number) }
+    }
+
+    /// Maps the negative 32-bit values of `number` to the OIDs with the same bits.
+    fn reinterpret_as_unsigned(&mut self, number: Expr) -> Result<Expr> {
+        self.factory.record_copy(3 * count_nodes(&number))?;
+        let apply = |operator, operand| {
+            self.resolver.resolve_call(operator, vec![number.clone(), Expr::bigint(operand)])
+        };
+        let is_negative = Expr::join_conjuncts([apply("<", 0)?, apply(">=", i32::MIN.into())?]);
+        let branches = vec![is_negative, apply("&", u32::MAX.into())?, number];
+        Ok(Expr::call(Function::Case, branches, DataType::BigInt))
     }
 
     /// Replaces the object names in a comparison with OIDs, unless they are compared with text.
@@ -252,7 +266,9 @@ impl Binder<'_> {
             return Some(TRIGGER_OID);
         }
         if kind == ObjectKind::Type {
-            return Some(bind_data_type(&parse_data_type(name).ok()?).ok()?.get_oid().into());
+            return Some(
+                parse_data_type(name).ok()?.walk_root(bind_data_type).ok()?.get_oid().into(),
+            );
         }
         let (schema, name) = split_object_name(&parse_object_name(name).ok()?).ok()?;
         let is_in_schema = |object: &CatalogObject| match &schema {

@@ -6,6 +6,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::Binder;
 use super::catalog_type::CatalogType;
+use super::comparison::match_keyword_call;
 use super::data_type::{bind_cast_type, bind_data_type};
 use super::literal::{bind_number, build_integer};
 use super::naming::{get_trim_function, get_unqualified_name};
@@ -288,12 +289,14 @@ impl Binder<'_> {
         default: Option<&ast::Expr>,
     ) -> Result<Expr> {
         let set_call_count = self.get_level().set_call_count;
+        let is_row_call =
+            subject.is_some_and(|subject| match_keyword_call(subject, &["row"]).is_some());
         let subject = subject.map(|subject| self.bind_row(subject)).transpose()?;
         let mut conditions = Vec::new();
         for branch in branches {
             conditions.push(match &subject {
                 // PostgreSQL compares two records, in which NULL equals NULL.
-                Some(row) if row.len() > 1 => {
+                Some(row) if row.len() > 1 || is_row_call => {
                     self.compare_with_syntax(row, "is not distinct from", &branch.condition)?
                 }
                 Some(subject) => self.compare_with_syntax(subject, "=", &branch.condition)?,

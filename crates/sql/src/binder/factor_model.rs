@@ -15,7 +15,9 @@ use crate::predicate::{build_is_true, build_not};
 impl Binder<'_> {
     pub(super) fn bind_factor_model(&mut self, model_name: &str) -> Result<FactorSource> {
         let (name, ctes) = (parse_object_name(model_name)?, std::mem::take(&mut self.ctes));
+        let was_in_factor_model = std::mem::replace(&mut self.is_in_factor_model, true);
         let relation = self.bind_named_relation(&name);
+        self.is_in_factor_model = was_in_factor_model;
         self.ctes = ctes;
         let Relation { mut plan, scope } = relation?;
         let find_column = |name: &str| {

@@ -1,6 +1,6 @@
 //! `FROM` lists and joins.
 
-use cutwise_algebra::{JoinKind, Plan};
+use cutwise_algebra::{JoinKind, Plan, has_distinguishable_equal_values};
 use cutwise_expression::{Expr, Operand, Resolver};
 use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
@@ -187,9 +187,14 @@ impl Binder<'_> {
             }
             _ => Vec::new(),
         };
-        let merge_values = |left, right, only_left_is_converted| match kind {
+        let merge_values = |left, right: Expr, only_left_is_converted| match kind {
             JoinKind::Full => build_coalesce(left, right),
-            JoinKind::Inner if only_left_is_converted => right,
+            // Other equal values are identical, and a model view takes the home of the left one.
+            JoinKind::Inner
+                if only_left_is_converted && has_distinguishable_equal_values(right.get_type()) =>
+            {
+                right
+            }
             _ if is_swapped => right,
             _ => left,
         };

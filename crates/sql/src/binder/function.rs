@@ -228,7 +228,7 @@ impl Binder<'_> {
             "current_user" | "session_user" | "current_role" | "user" => {
                 Expr::text(context.get_current_user())
             }
-            "current_database" | "current_catalog" => Expr::text("cutwise"),
+            "current_database" | "current_catalog" => Expr::text(crate::DATABASE_NAME),
             "current_schema" => Expr::text("public"),
             _ => return None,
         })

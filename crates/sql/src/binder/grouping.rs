@@ -14,7 +14,7 @@ use super::literal::build_integer;
 use super::scope::{Clause, Level};
 use super::select::{OutputItem, find_output_item};
 use super::spelling::{
-    add_marker, are_equal_without_markers, is_marker, remove_markers, remove_root_markers,
+    add_marker, are_equal_without_markers, is_written_constant, remove_markers, remove_root_markers,
 };
 use super::{Binder, reject_features};
 use crate::parser::{create_limit_error, fold_identifier};
@@ -58,7 +58,7 @@ impl Grouping {
         let keys = self.keys.iter_mut().zip(&self.item_indexes);
         let keys = keys.filter_map(|(key, &index)| Some((key, index?)));
         for (key, index) in keys.sorted_by_key(|(_, index)| *index) {
-            if key.is_constant() || !earlier_keys.insert(key.clone()) {
+            if is_written_constant(key) || !earlier_keys.insert(key.clone()) {
                 *key = add_marker(key.clone(), &index.to_string());
                 items[index].expr = key.clone();
             }
@@ -416,7 +416,7 @@ impl GroupKeys<'_> {
     fn replace_in(self, expr: &mut Expr, is_in_subquery: bool) {
         let can_be_key = match expr {
             Expr::Column(_) => true,
-            _ => !is_in_subquery && (is_marker(expr) || !expr.is_constant()),
+            _ => !is_in_subquery && !is_written_constant(expr),
         };
         if can_be_key && let Some(column) = self.find_column(|key| key == expr) {
             *expr = column;

@@ -63,7 +63,13 @@ impl Binder<'_> {
     ) -> Result<()> {
         let constants = list.iter().zip(items).filter(|(_, item)| match item {
             Operand::Typed(expr) if !expr.is_constant() => {
-                let columns = self.list_input_columns([expr]);
+                let mut columns = self.list_input_columns([expr]);
+                // An aggregate reads only the columns of its arguments.
+                for (id, call) in &self.get_level().aggregates {
+                    if columns.remove(id) {
+                        columns.extend(call.list_expressions().flat_map(Expr::get_columns));
+                    }
+                }
                 !self.get_level().defines_any(&columns)
             }
             _ => true,

@@ -183,8 +183,11 @@ impl Binder<'_> {
         let Some(text) = &column.default_sql else {
             return Ok(Expr::null(column.data_type.clone()));
         };
-        let syntax = parse_expression(text)?;
-        self.enter_literal_zone(TimeZone::UTC, |binder| binder.bind_default_syntax(&syntax, column))
+        parse_expression(text)?.walk_root(|syntax| {
+            self.enter_literal_zone(TimeZone::UTC, |binder| {
+                binder.bind_default_syntax(syntax, column)
+            })
+        })
     }
 
     pub(super) fn bind_default_syntax(
@@ -285,7 +288,8 @@ impl Binder<'_> {
                     .filter_map(|part| part.as_ident())
                     .map(quote_identifier)
                     .join(".");
-                self.bind_result_query(&*parse_query(&format!("SELECT {list} FROM {name}"))?)?
+                parse_query(&format!("SELECT {list} FROM {name}"))?
+                    .walk_root(|query| self.bind_result_query(query))?
             }
         };
         Ok(Statement::CopyOut { query, options })

@@ -62,7 +62,7 @@ pub use table::{HOME_COLUMN_NAME, create_home_column};
 use view_barrier::{ViewBarrier, bind_with_barriers};
 
 /// The stack that a pass over a plan and an expression of the maximum depths may need.
-const STACK_RESERVE_BYTES: usize = 1 << 20;
+const STACK_RESERVE_BYTES: usize = 4 << 20;
 const STACK_SEGMENT_BYTES: usize = 8 << 20;
 
 /// Resolves names and types, substitutes `parameters` and normalizes the statement's plans.
@@ -110,7 +110,7 @@ struct Binder<'a> {
     key_dependencies: Vec<KeyDependency>,
     /// The tables and views that the statement reads.
     relation_names: BTreeSet<String>,
-    /// The current number of columns of each user relation that the statement reads.
+    /// The current number of columns of each user relation and system table that the statement reads.
     column_counts: BTreeMap<String, usize>,
     /// The same at the creation of the view that is being bound.
     visible_column_counts: BTreeMap<String, usize>,
@@ -119,6 +119,8 @@ struct Binder<'a> {
     /// Whether the text that is being bound is stored, and so has no parameters.
     is_in_definition: bool,
     reads_temporary_table: bool,
+    /// Whether the rows that are being bound are the entries of a factor model.
+    is_in_factor_model: bool,
     barrier: ViewBarrier,
     nesting_depth: usize,
     /// Covers the cells of `VALUES` lists that are not literals.
@@ -144,6 +146,7 @@ impl<'a> Binder<'a> {
             is_in_view: false,
             is_in_definition: false,
             reads_temporary_table: false,
+            is_in_factor_model: false,
             barrier: ViewBarrier::default(),
             nesting_depth: 0,
             computed_values: create_scratch_reservation(),

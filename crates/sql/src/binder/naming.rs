@@ -6,6 +6,7 @@ use sqlparser::ast;
 use super::catalog_type::CatalogType;
 use super::create_syntax_error;
 use super::data_type::{bind_cast_type, get_catalog_name};
+use crate::DATABASE_NAME;
 use crate::parser::fold_identifier;
 
 /// Returns the schema, if any, and the name.
@@ -14,11 +15,35 @@ pub fn split_object_name(name: &ast::ObjectName) -> Result<(Option<String>, Stri
         name.0.iter().map(|part| part.as_ident().map(fold_identifier)).collect();
     let mut parts = parts.filter(|parts| parts.len() <= 3).unwrap_or_default();
     let last = parts.pop().ok_or_else(|| create_syntax_error(format!("invalid name {name}")))?;
-    Ok((parts.pop(), last))
+    let schema = parts.pop();
+    check_database_name(&parts)?;
+    Ok((schema, last))
+}
+
+/// `qualifiers` are the parts of a name before its schema.
+pub fn check_database_name(qualifiers: &[String]) -> Result<()> {
+    match qualifiers {
+        [] => Ok(()),
+        [database] if database == DATABASE_NAME => Ok(()),
+        [database] => {
+            Err(Error::unsupported(format_args!("a reference to database \"{database}\"")))
+        }
+        _ => Err(create_syntax_error(format!("too many qualifiers in {}", qualifiers.join(".")))),
+    }
+}
+
+pub fn is_schema_name(name: &str) -> bool {
+    matches!(name, "public" | "pg_catalog" | "pg_temp" | "information_schema" | "cutwise")
 }
 
 pub fn get_unqualified_name(name: &ast::ObjectName) -> Result<String> {
-    Ok(split_object_name(name)?.1)
+    match split_object_name(name)? {
+        (Some(schema), _) if !is_schema_name(&schema) => Err(Error::new(
+            SqlState::INVALID_SCHEMA_NAME,
+            format!("schema \"{schema}\" does not exist"),
+        )),
+        (_, name) => Ok(name),
+    }
 }
 
 /// Returns the column that `INSERT` or `SET` assigns. A dot in `name` would select a field of it.

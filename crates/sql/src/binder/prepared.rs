@@ -17,7 +17,11 @@ impl Binder<'_> {
         if let Some(name) = &statement.literal_zone {
             self.resolver.literal_zone = TimeZone::from_specification(name)?;
         }
-        self.descend(|binder| binder.bind_statement(&statement.syntax))
+        let bound = statement
+            .syntax
+            .walk_root(|syntax| self.descend(|binder| binder.bind_statement(syntax)))?;
+        self.check_new_relation_name(&bound)?;
+        Ok(bound)
     }
 
     pub(super) fn bind_prepare(
@@ -41,7 +45,7 @@ impl Binder<'_> {
     ) -> Result<Statement> {
         let (statement, description) = self.context.get_prepared_statement(name)?;
         // Through the protocol, a client can prepare an `EXECUTE` of the statement itself.
-        let is_nested = matches!(*statement.syntax, Syntax::Execute { .. });
+        let is_nested = matches!(**statement.syntax, Syntax::Execute { .. });
         reject_features(&[(is_nested, "EXECUTE of another EXECUTE")])?;
         let types = &description.parameter_types;
         if arguments.len() != types.len() {
@@ -60,7 +64,11 @@ impl Binder<'_> {
             true => Parameters::Types(types.iter().cloned().map(Some).collect()),
             false => Parameters::Values(&values),
         };
-        let statement = Binder::new(self.context, parameters).bind_parsed_statement(statement)?;
+        let mut binder = Binder::new(self.context, parameters);
+        binder.barrier = std::mem::take(&mut self.barrier);
+        let statement = binder.bind_parsed_statement(statement);
+        self.barrier = binder.barrier;
+        let statement = statement?;
         description.check_result_types(&statement)?;
         Ok(statement)
     }

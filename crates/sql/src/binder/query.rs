@@ -82,7 +82,7 @@ impl Binder<'_> {
             ast::SetExpr::Table(table) => {
                 let parts = table.schema_name.iter().chain(&table.table_name);
                 let name = itertools::join(parts.map(crate::parser::quote_identifier), ".");
-                self.bind_query(&*crate::parser::parse_query(&format!("SELECT * FROM {name}"))?)?
+                self.bind_query_text(&format!("SELECT * FROM {name}"))?
             }
             _ => {
                 return Err(Error::unsupported("a data-modifying statement in WITH or a subquery"));

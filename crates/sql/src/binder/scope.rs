@@ -10,6 +10,7 @@ use cutwise_types::{DataType, Error, Result, SqlState};
 use sqlparser::ast;
 
 use super::Binder;
+use super::naming::{check_database_name, is_schema_name};
 use super::subquery::Subquery;
 use super::unsupported::create_column_error;
 use crate::parser::fold_identifier;
@@ -310,6 +311,14 @@ impl Binder<'_> {
 
     pub(super) fn resolve_column(&self, identifiers: &[ast::Ident]) -> Result<Expr> {
         let names: Vec<String> = identifiers.iter().map(fold_identifier).collect();
+        if let [database @ .., schema, relation, _] = &names[..] {
+            check_database_name(database)?;
+            if !is_schema_name(schema) {
+                let message =
+                    format!("missing FROM-clause entry for table \"{schema}.{relation}\"");
+                return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
+            }
+        }
         let column = match &names[..] {
             [.., relation, name] => {
                 self.find_relation_scope(relation)?.find_column(Some(relation), name)?

@@ -1,6 +1,8 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`.
 
-use cutwise_algebra::{AggregateCall, JoinKind, Plan, pass_fields};
+use cutwise_algebra::{
+    AggregateCall, JoinKind, Plan, Window, WindowCall, WindowFunction, pass_fields,
+};
 use cutwise_expression::{Expr, find_common_type};
 use cutwise_types::{DataType, Error, Result};
 use sqlparser::ast::{self, SetOperator};
@@ -85,9 +87,32 @@ impl Binder<'_> {
                 let kind = if is_intersection { JoinKind::Semi } else { JoinKind::Anti };
                 left.join(kind, right, keys, None).deduplicate()
             }
+            _ if self.is_in_factor_model => self.select_copies(left, is_intersection, right),
             _ => self.combine_multiplicities(left, is_intersection, right)?,
         };
         Ok(BoundQuery::new(check_depth(plan)?, names))
+    }
+
+    /// Pairs the copies of each row by their numbers. Unlike a count, that keeps each row's home.
+    fn select_copies(&mut self, left: Plan, is_intersection: bool, right: Plan) -> Plan {
+        let fields = left.get_fields();
+        let [left, right] = [left, right].map(|input| {
+            let partition_by = input.get_fields().into_iter().map(Expr::Column).collect();
+            let calls = vec![(
+                self.factory.columns.allocate_id(),
+                WindowCall::rank_rows(WindowFunction::RowNumber),
+            )];
+            Plan::Window(Box::new(Window {
+                input,
+                partition_by,
+                order_by: Vec::new(),
+                tie_breakers: Vec::new(),
+                calls,
+            }))
+        });
+        let keys = build_null_safe_keys(&left.get_fields(), &right.get_fields());
+        let kind = if is_intersection { JoinKind::Semi } else { JoinKind::Anti };
+        left.join(kind, right, keys, None).select_fields(fields)
     }
 
     /// Counts the copies of each row on both sides, and repeats it by the combined count.

@@ -51,7 +51,7 @@ impl Binder<'_> {
                 "* or DISTINCT in a query that signals sessions",
             )])?;
             let Some((signal, argument, alias)) = match_signal_call(item) else { continue };
-            let mut expr = parse_expression("CAST(NULL AS integer)")?;
+            let mut expr = parse_expression("CAST(NULL AS integer)")?.walk_root(Clone::clone);
             if let ast::Expr::Cast { expr: operand, .. } = &mut expr {
                 **operand = argument.clone();
             }

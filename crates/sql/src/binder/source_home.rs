@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwise_algebra::{Plan, RelationId, ScanColumn};
+use cutwise_algebra::{Plan, RelationId, ScanColumn, SortKey, WindowFunction};
 use cutwise_expression::{ColumnId, Expr, Function, TextFunction};
 use cutwise_types::{DataType, Result};
 use itertools::Itertools;
@@ -88,6 +88,20 @@ impl HomeTracer<'_> {
                 if let Some(index) = arrays.iter().position(|array| array.0 == id) =>
             {
                 return self.expose_value_home(input, &arrays[index].1);
+            }
+            // Equal rows of several homes are numbered in the same order for every entry of a factor.
+            Plan::Window(window)
+                if window.order_by.is_empty()
+                    && window.tie_breakers.is_empty()
+                    && window
+                        .calls
+                        .iter()
+                        .all(|(_, call)| call.function == WindowFunction::RowNumber)
+                    && get_column_set(&window.input).contains(&id) =>
+            {
+                let home = self.expose_column_home(&mut window.input, id)?;
+                window.order_by.push(SortKey::ascending(home.clone()));
+                return Ok(home);
             }
             Plan::Aggregate(_) | Plan::Recursive(_) | Plan::Marginals(_) => {
                 return Ok(Expr::text(""));

@@ -13,6 +13,7 @@ use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
 use super::comparison::list_row_elements;
+use super::function::Call;
 use super::naming::derive_column_name;
 use crate::predicate::build_is_null;
 
@@ -25,7 +26,7 @@ pub fn add_marker(expr: Expr, spelling: &str) -> Expr {
     Expr::call(Function::Case, vec![condition, Expr::null(data_type.clone()), expr], data_type)
 }
 
-pub fn is_marker(expr: &Expr) -> bool {
+fn is_marker(expr: &Expr) -> bool {
     let Some((Function::Case, [condition, _, _])) = expr.as_call() else { return false };
     let Some((Function::IsNull, [spelling])) = condition.as_call() else { return false };
     let spelling = spelling.as_literal().and_then(|value| value.as_text());
@@ -78,9 +79,29 @@ impl Binder<'_> {
         let stack = self.get_level().written_operands.get_or_insert_default();
         let operands = stack.drain(first_index..).collect();
         mark_added_calls(&mut expr, &operands, get_spelling(syntax).as_deref(), false);
+        if expr.as_literal().is_some() && is_session_value(syntax) {
+            expr = add_marker(expr, &derive_column_name(syntax));
+        }
         stack.push(expr.clone());
         Ok(expr)
     }
+}
+
+/// Whether `syntax`, which binds to a literal, is a call such as `now()` or `current_date`.
+fn is_session_value(syntax: &ast::Expr) -> bool {
+    match syntax {
+        ast::Expr::Function(function) => {
+            Call::parse(function).is_ok_and(|call| call.arguments.is_empty())
+        }
+        _ => matches!(syntax, ast::Expr::Identifier(_)),
+    }
+}
+
+/// Whether `expr` is a constant for PostgreSQL's parser too, which matches no such one to a key.
+pub fn is_written_constant(expr: &Expr) -> bool {
+    let mut has_marker = false;
+    expr.visit(&mut |part| has_marker |= is_marker(part));
+    expr.is_constant() && !has_marker
 }
 
 /// Returns `None` if PostgreSQL represents `syntax` by the same operators as the bound expression.

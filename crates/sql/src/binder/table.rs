@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_types::{ColumnSchema, DataType, Error, NodeSet, Result, SqlState, TableSchema};
+use cutwise_types::{
+    ColumnSchema, DataType, Error, NodeSet, Result, SqlState, TableSchema, ViewEnvironment,
+};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -13,7 +15,7 @@ use super::grouping::KeyDependency;
 use super::naming::split_object_name;
 use super::scope::{Relation, Scope};
 use crate::statement::HOME_COLUMN_ID;
-use crate::{CatalogRelation, Privilege};
+use crate::{CatalogRelation, Privilege, Statement};
 
 /// The hidden column that names a row's home node.
 pub const HOME_COLUMN_NAME: &str = "cutwise_node";
@@ -83,6 +85,25 @@ impl Binder<'_> {
         })
     }
 
+    /// A new permanent relation must not hide one of `pg_catalog` from the clients that read that.
+    pub(super) fn check_new_relation_name(&self, statement: &Statement) -> Result<()> {
+        let name = match statement {
+            Statement::CreateTable { schema, .. }
+            | Statement::CreateFilledTable { schema, is_temporary: false, .. } => &schema.name,
+            Statement::ReplaceTable { new, .. } => &new.name,
+            Statement::CreateView { name, .. } => name,
+            _ => return Ok(()),
+        };
+        let exists_in =
+            |schema| self.context.get_relation(Some(schema), name).map(|found| found.is_some());
+        if name.starts_with("pg_") && exists_in("pg_catalog")? && !exists_in("public")? {
+            return Err(Error::unsupported(format_args!(
+                "a relation with the name of pg_catalog.{name}"
+            )));
+        }
+        Ok(())
+    }
+
     /// As in PostgreSQL, a prepared statement is checked at each execution.
     pub(super) fn check_privilege(&self, relation: &str, privilege: Privilege) -> Result<()> {
         if self.is_in_view || self.is_describing() {
@@ -136,12 +157,14 @@ impl Binder<'_> {
                 Relation::new(Plan::Values { fields, rows }, Some(&name), names)
             }
         };
-        if schema.is_none_or(|schema| schema == "public") && !is_temporary {
+        if schema.as_ref().is_none_or(|schema| schema == "public") && !is_temporary {
             self.check_privilege(&name, Privilege::Select)?;
             self.barrier.is_restricted |= self.is_in_view
                 && !self.is_describing()
                 && self.context.check_privilege(&name, Privilege::Select).is_err();
             self.hide_added_columns(name, &mut relation.scope);
+        } else if schema.as_deref() == Some("cutwise") {
+            self.hide_added_columns(ViewEnvironment::format_system_key(&name), &mut relation.scope);
         }
         Ok(relation)
     }

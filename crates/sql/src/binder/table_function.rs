@@ -1,7 +1,7 @@
 //! Set-returning functions.
 
 use cutwise_algebra::Plan;
-use cutwise_expression::Expr;
+use cutwise_expression::{Expr, Function};
 use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast;
 
@@ -9,6 +9,7 @@ use super::Binder;
 use super::literal::build_integer;
 use super::scope::Relation;
 use crate::parser::fold_identifier;
+use crate::predicate::{build_not, count_nodes};
 
 pub struct TableCall<'a> {
     pub name: String,
@@ -29,6 +30,26 @@ impl Binder<'_> {
             ("generate_series", _) => self.bind_call(name, arguments)?,
             ("string_to_table", _) => self.bind_call("string_to_array", arguments)?,
             ("regexp_split_to_table", _) => self.bind_call("regexp_split_to_array", arguments)?,
+            ("generate_subscripts", [array, dimension, is_reversed]) => {
+                let length = self.bind_call("array_length", &[array, dimension])?;
+                let is_reversed = self.bind_boolean(is_reversed)?;
+                self.factory.record_copy(2 * (count_nodes(&length) + count_nodes(&is_reversed)))?;
+                let [one, minus_one] = [1, -1].map(build_integer);
+                let ascending = self
+                    .resolver
+                    .resolve_call("generate_series", vec![one.clone(), length.clone()])?;
+                let descending =
+                    self.resolver.resolve_call("generate_series", vec![length, one, minus_one])?;
+                let data_type = ascending.get_type().clone();
+                let branches = vec![
+                    is_reversed.clone(),
+                    descending,
+                    build_not(is_reversed),
+                    ascending,
+                    Expr::null(data_type.clone()),
+                ];
+                Expr::call(Function::Case, branches, data_type)
+            }
             ("generate_subscripts", _) => {
                 let length = self.bind_call("array_length", arguments)?;
                 self.resolver.resolve_call("generate_series", vec![build_integer(1), length])?

@@ -31,7 +31,7 @@ impl Binder<'_> {
                 create.columns.iter().map(|column| quote_identifier(&column.name)).join(", ");
             sql = format!("SELECT * FROM ({sql}) AS renamed ({names})");
         }
-        let query = self.enter_definition(|binder| binder.bind_query(&*parse_query(&sql)?))?;
+        let query = self.enter_definition(|binder| binder.bind_query_text(&sql))?;
         reject_duplicate_names(&query.names)?;
         reject_features(&[(self.reads_temporary_table, "a view of a temporary table")])?;
         let name = get_public_name(&create.name)?;
@@ -105,13 +105,16 @@ impl Binder<'_> {
         }
     }
 
+    pub(super) fn bind_query_text(&mut self, text: &str) -> Result<BoundQuery> {
+        parse_query(text)?.walk_root(|query| self.bind_query(query))
+    }
+
     pub(super) fn bind_view(
         &mut self,
         text: &str,
         environment: Option<ViewEnvironment>,
     ) -> Result<BoundQuery> {
         self.factory.record_copy(text.len())?;
-        let query = parse_query(text)?;
         let (column_counts, zone) = match environment {
             Some(ViewEnvironment { column_counts, time_zone }) => {
                 (column_counts, TimeZone::from_specification(&time_zone)?)
@@ -125,7 +128,7 @@ impl Binder<'_> {
             std::mem::replace(&mut self.is_in_view, true),
         );
         let query = self.enter_literal_zone(zone, |binder| {
-            binder.enter_definition(|binder| binder.bind_query(&query))
+            binder.enter_definition(|binder| binder.bind_query_text(text))
         });
         (self.levels, self.ctes, self.visible_column_counts, self.is_in_view) = enclosing;
         query

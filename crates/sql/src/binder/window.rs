@@ -14,7 +14,10 @@ use super::literal::build_integer;
 use super::scope::Clause;
 use super::unsupported::classify_function_error;
 use super::{Binder, reject_features};
-use crate::parser::fold_identifier;
+use crate::parser::{create_limit_error, fold_identifier};
+
+/// Bounds the recursion through windows that each extend the previous one.
+const MAX_NAMED_WINDOWS: usize = 400;
 
 pub const FUNCTION_NAMES: [&str; 11] = [
     "row_number",
@@ -285,6 +288,9 @@ fn find_named_window(
     name: &ast::Ident,
     definitions: &[ast::NamedWindowDefinition],
 ) -> Result<ast::WindowSpec> {
+    if definitions.len() > MAX_NAMED_WINDOWS {
+        return Err(create_limit_error("windows in one WINDOW clause", MAX_NAMED_WINDOWS));
+    }
     let name = fold_identifier(name);
     let index = definitions.iter().position(|definition| fold_identifier(&definition.0) == name);
     let index = index.ok_or_else(|| {

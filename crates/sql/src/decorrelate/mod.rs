@@ -10,14 +10,15 @@ mod unknown_tests;
 
 use cutwise_algebra::{Aggregate, AggregateFunction, JoinKind, Plan};
 use cutwise_expression::{ColumnId, Expr};
+use cutwise_runtime::check_cancellation;
 use cutwise_types::{Error, Result};
 
-use crate::normalize::extract_substituted;
 use crate::plan_factory::PlanFactory;
-use crate::predicate::{
-    apply_filters, build_coalesce, build_conjunction, count_nodes, references_only,
+use crate::predicate::{apply_filters, build_coalesce, build_conjunction, references_only};
+use crate::properties::{
+    check_call_depth, check_depth, get_column_set, has_exactly_one_row, plan_references,
 };
-use crate::properties::{check_depth, get_column_set, has_exactly_one_row, plan_references};
+use crate::substitution::{Definitions, extract_substituted};
 use unknown_tests::UnknownTest;
 
 /// Replaces the dependent joins of `plan`, innermost first. A join may output additional columns.
@@ -28,6 +29,7 @@ pub fn decorrelate_plan(
     plan: Plan,
     mut filters: Vec<Expr>,
 ) -> Result<Plan> {
+    check_cancellation()?;
     let columns = get_column_set(&plan);
     filters.retain(|filter| references_only(filter, &columns));
     let list_conjuncts = |predicate: Option<&Expr>| {
@@ -37,9 +39,9 @@ pub fn decorrelate_plan(
         Plan::Filter { predicate, .. } => {
             vec![[list_conjuncts(Some(predicate)), filters.clone()].concat()]
         }
-        Plan::Project { columns, .. } => vec![extract_substituted(&mut filters, columns)],
+        Plan::Project { columns, .. } => vec![extract_substituted(factory, &mut filters, columns)],
         Plan::Aggregate(aggregate) if !aggregate.group_by.is_empty() => {
-            vec![extract_substituted(&mut filters, &aggregate.group_by)]
+            vec![extract_substituted(factory, &mut filters, &aggregate.group_by)]
         }
         Plan::Unnest { .. } => vec![filters.clone()],
         Plan::Let { .. } => vec![Vec::new(), filters.clone()],
@@ -103,10 +105,12 @@ fn lower_join(
             Ok(apply_filters(join.append_columns(computed.collect()), conditions))
         }
         Plan::Project { input, columns } if is_existential => {
-            let find_definition =
-                |id| columns.iter().find(|column| column.0 == id).map(|column| column.1.clone());
-            let condition = Expr::join_conjuncts(conditions).substitute_columns(&find_definition);
-            factory.record_copy(count_nodes(&condition))?;
+            let (definitions, condition) =
+                (Definitions::new(&columns), Expr::join_conjuncts(conditions));
+            let extent = definitions.measure_result(&condition);
+            check_call_depth(extent.depth)?;
+            factory.record_copy(extent.node_count)?;
+            let condition = definitions.substitute_columns(condition);
             lower_join(factory, kind, left, *input, condition.split_conjuncts(), filters)
         }
         Plan::Sort { input, offset: 0, limit: None | Some(1..), .. }

@@ -5,7 +5,8 @@
 //! or on the argument of `min` or `max`, passes as an as-of join.
 
 use cutwise_algebra::{
-    Aggregate, AggregateFunction, JoinKind, Plan, RangeCondition, SortKey, pass_fields,
+    Aggregate, AggregateFunction, JoinKind, Plan, RangeCondition, SortKey,
+    has_distinguishable_equal_values, pass_fields,
 };
 use cutwise_expression::{ColumnId, Expr, Function};
 
@@ -85,7 +86,9 @@ pub fn pull_through_root(
         Plan::Window(mut window) => {
             let (input, mut predicates) = pull_predicates(factory, window.input, outer)?;
             let keys = extract_keys(factory, &mut predicates, outer)?;
-            window.partition_by.extend(keys.iter().map(|(_, expr)| expr.clone()));
+            window
+                .partition_by
+                .extend(keys.iter().map(|(_, expr)| hide_partition_key(expr.clone())));
             window.input = input.append_columns(keys);
             Some((Plan::Window(window), predicates))
         }
@@ -152,6 +155,16 @@ fn pull_through_limit(
         _ => return None,
     };
     Some((rows, predicates))
+}
+
+/// Returns an equal key that no filter on the column of `key` passes. A filter that distinguishes
+/// equal values would split a partition that stands for the rows of one outer row.
+fn hide_partition_key(key: Expr) -> Expr {
+    let data_type = key.get_type().clone();
+    if key.as_column().is_none() || !has_distinguishable_equal_values(&data_type) {
+        return key;
+    }
+    Expr::call(Function::Greatest, vec![key.clone(), key], data_type)
 }
 
 /// Whether `expr`, over the output of `plan`, is `definition` or is projected from it.

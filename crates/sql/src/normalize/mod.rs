@@ -29,13 +29,12 @@ use cutwise_types::Result;
 use crate::BindContext;
 use crate::decorrelate::decorrelate_plan;
 use crate::plan_factory::PlanFactory;
-use crate::properties::{NotNullColumns, get_column_set};
+use crate::properties::{NotNullColumns, check_expression_depth, get_column_set};
 use crate::row_order::remove_inner_declarations;
 use constant_errors::ConstantErrors;
 use inline_projections::inline_projections;
 pub use node_lists::{evaluate_node_list, is_constant_relation};
 use prune_columns::prune_columns;
-pub use push_filters::extract_substituted;
 
 /// Preserves the output columns and their order.
 pub fn normalize_plan(
@@ -45,7 +44,8 @@ pub fn normalize_plan(
     context: &dyn BindContext,
 ) -> Result<Plan> {
     let (fields, columns) = (plan.get_fields(), get_column_set(&plan));
-    plan = decorrelate_plan(factory, remove_inner_declarations(plan), Vec::new())?;
+    plan = remove_inner_declarations(check_expression_depth(plan)?);
+    plan = decorrelate_plan(factory, plan, Vec::new())?;
     // An error in an unused expression is not raised.
     let (mut plan, errors) = ConstantErrors::fold_written_constants(prune_columns(plan, &columns));
     // The second pass transfers the predicates that the first one placed, and merges the
@@ -61,11 +61,12 @@ pub fn normalize_plan(
                 .rewrite_bottom_up(&mut bounds::derive_range_conditions);
             plan = existential_ranges::reduce_existential_ranges(factory, plan);
         }
-        plan = push_filters::push_filters(plan, Vec::new(), &mut factory.columns);
+        plan = push_filters::push_filters(plan, Vec::new(), factory);
     }
     plan = prune_homes::prune_homes(plan, context)?;
     plan = array_prefixes::limit_array_inputs(factory, plan)?;
     plan = simplify::simplify_plan(inline_projections(plan), not_null, errors)?;
     plan = prune_columns(inline_projections(plan), &columns);
-    Ok(plan.rewrite_bottom_up(&mut exact_product::make_products_exact).select_fields(fields))
+    plan = plan.rewrite_bottom_up(&mut exact_product::make_products_exact);
+    check_expression_depth(plan.select_fields(fields))
 }

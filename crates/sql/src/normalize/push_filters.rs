@@ -1,32 +1,35 @@
 //! Moves predicates toward the scans, and derives the keys and the strictest kind of each join.
 
 use cutwise_algebra::{
-    ColumnAllocator, Join, JoinKind, Plan, RelationId, distinguishes_equal_values, rename_columns,
+    Join, JoinKind, Plan, RelationId, Window, distinguishes_equal_values, rename_columns,
 };
-use cutwise_expression::{ColumnId, Expr, Field, Function, fold_constants};
+use cutwise_expression::{ColumnId, Expr, Field, Function};
+use cutwise_runtime::check_cancellation;
 
 use super::constraints::transfer_constraints;
+use crate::plan_factory::PlanFactory;
 use crate::predicate::{
-    ColumnSet, apply_filters, build_conjunction, count_nodes, derive_implied_predicate,
-    match_join_key, negate_if, references_only, simplify_predicate, take_join_conditions,
+    ColumnSet, apply_filters, build_conjunction, derive_implied_predicate, match_join_key,
+    negate_if, references_only, simplify_predicate, take_join_conditions,
 };
 use crate::properties::get_column_set;
-
-/// A predicate that would grow by more than this stays above the definitions of its columns.
-const MAX_ADDED_NODES: usize = 1_000;
+use crate::substitution::extract_substituted;
 
 /// Returns `plan` filtered by the conjunction of `predicates`. Preserves the output columns.
-pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, ids: &mut ColumnAllocator) -> Plan {
+pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, factory: &mut PlanFactory) -> Plan {
+    if check_cancellation().is_err() {
+        return apply_filters(plan, predicates);
+    }
     let pushed = match plan {
         Plan::Filter { input, predicate } => {
             predicates.splice(0..0, simplify_predicate(predicate).split_conjuncts());
-            return push_filters(*input, predicates, ids);
+            return push_filters(*input, predicates, factory);
         }
-        Plan::Join(join) => return push_into_join(*join, predicates, ids),
+        Plan::Join(join) => return push_into_join(*join, predicates, factory),
         Plan::Let { id, value, body } => {
-            let mut body = push_filters(*body, predicates, ids);
+            let mut body = push_filters(*body, predicates, factory);
             let common = extract_common_filters(&mut body, id, &value.get_column_ids());
-            let value = Box::new(push_filters(*value, common, ids));
+            let value = Box::new(push_filters(*value, common, factory));
             return Plan::Let { id, value, body: Box::new(body) };
         }
         Plan::UnionAll { .. } => {
@@ -35,21 +38,22 @@ pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, ids: &mut ColumnAlloc
                 let new_ids = column_ids.iter().copied().zip(input.get_column_ids()).collect();
                 let mut predicates = predicates.clone();
                 predicates.iter_mut().for_each(|predicate| rename_columns(predicate, &new_ids));
-                push_filters(input, predicates, ids)
+                push_filters(input, predicates, factory)
             });
         }
-        Plan::Project { ref columns, .. } => extract_substituted(&mut predicates, columns),
+        Plan::Project { ref columns, .. } => extract_substituted(factory, &mut predicates, columns),
         Plan::Aggregate(ref aggregate) if !aggregate.group_by.is_empty() => {
             // As in PostgreSQL, even a predicate that distinguishes equal keys sees each row.
-            extract_substituted(&mut predicates, &aggregate.group_by)
+            extract_substituted(factory, &mut predicates, &aggregate.group_by)
         }
         Plan::Window(ref window) => {
             let keys = window.partition_by.iter().filter_map(Expr::as_column).collect();
-            // PostgreSQL lets a predicate split a partition, but a window that observes the order
-            // of peers may stand for a correlated limit, which it must not enter.
+            // PostgreSQL lets a predicate split a partition if every window has its columns as keys.
+            // A window that observes the order of peers may stand for a correlated limit, though.
+            let splittable_keys = find_splittable_keys(window);
             let is_movable = |predicate: &mut Expr| {
-                references_only(predicate, &keys)
-                    && !(window.observes_peer_order() && distinguishes_equal_values(predicate))
+                let is_splitting = distinguishes_equal_values(predicate);
+                references_only(predicate, if is_splitting { &splittable_keys } else { &keys })
             };
             predicates.extract_if(.., is_movable).collect()
         }
@@ -59,7 +63,20 @@ pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, ids: &mut ColumnAlloc
         }
         _ => Vec::new(),
     };
-    apply_filters(plan.map_children(|child| push_filters(child, pushed.clone(), ids)), predicates)
+    apply_filters(
+        plan.map_children(|child| push_filters(child, pushed.clone(), factory)),
+        predicates,
+    )
+}
+
+/// Returns the partition keys that `window` and the windows directly below it have in common.
+fn find_splittable_keys(window: &Window) -> ColumnSet {
+    let keys = window.partition_by.iter().filter_map(Expr::as_column).collect();
+    match &window.input {
+        _ if window.observes_peer_order() => ColumnSet::new(),
+        Plan::Window(lower) => &keys & &find_splittable_keys(lower),
+        _ => keys,
+    }
 }
 
 /// Removes the conjuncts that filter every reference to `relation` in `body`, and returns them over
@@ -89,6 +106,7 @@ fn extract_common_filters(
     let mut common = filters.pop().unwrap_or_default();
     common.retain(|conjunct| {
         !conjunct.can_fail()
+            && !conjunct.can_hit_limit(&|_| true)
             && !distinguishes_equal_values(conjunct)
             && filters.iter().all(|other| other.contains(conjunct))
     });
@@ -112,8 +130,11 @@ fn derive_column_filters(
     common: &[Expr],
     columns: &[ColumnId],
 ) -> Vec<Expr> {
-    let is_safe =
-        |conjunct: &Expr| !common.contains(conjunct) && !distinguishes_equal_values(conjunct);
+    let is_safe = |conjunct: &Expr| {
+        !common.contains(conjunct)
+            && !distinguishes_equal_values(conjunct)
+            && !conjunct.can_hit_limit(&|_| true)
+    };
     let join_safe_conjuncts =
         |conjuncts: Vec<Expr>| build_conjunction(conjuncts.into_iter().filter(is_safe).collect());
     let disjuncts: Option<Vec<Expr>> = filters.into_iter().map(join_safe_conjuncts).collect();
@@ -142,30 +163,11 @@ fn extract_with_implied(predicates: &mut Vec<Expr>, columns: &ColumnSet) -> Vec<
     extracted
 }
 
-/// Removes the predicates over `columns`, and returns them over the columns' definitions.
-pub fn extract_substituted(predicates: &mut Vec<Expr>, columns: &[(ColumnId, Expr)]) -> Vec<Expr> {
-    let find_definition = |id| columns.iter().find(|column| column.0 == id).map(|column| &column.1);
-    let mut extracted = Vec::new();
-    predicates.retain(|predicate| {
-        if !predicate.references_only(&|id| find_definition(id).is_some()) {
-            return true;
-        }
-        let expr = predicate.clone().substitute_columns(&|id| find_definition(id).cloned());
-        if count_nodes(&expr) > count_nodes(predicate) + MAX_ADDED_NODES {
-            return true;
-        }
-        let Ok(expr) = fold_constants(expr) else { return true };
-        extracted.extend(simplify_predicate(expr).split_conjuncts());
-        false
-    });
-    extracted
-}
-
-fn push_into_join(mut join: Join, mut predicates: Vec<Expr>, ids: &mut ColumnAllocator) -> Plan {
+fn push_into_join(mut join: Join, mut predicates: Vec<Expr>, factory: &mut PlanFactory) -> Plan {
     let condition = Expr::join_conjuncts(take_join_conditions(&mut join));
     let mut conditions = simplify_predicate(condition).split_conjuncts();
     if matches!(join.kind, JoinKind::Inner | JoinKind::Semi | JoinKind::Anti) {
-        return distribute_predicates(join, conditions, predicates, ids);
+        return distribute_predicates(join, conditions, predicates, factory);
     }
     let mut fields = join.left.get_fields();
     let constants = if let JoinKind::Mark(id) = join.kind {
@@ -175,16 +177,16 @@ fn push_into_join(mut join: Join, mut predicates: Vec<Expr>, ids: &mut ColumnAll
     } else {
         fields.extend(join.right.get_fields());
         remove_null_extension(&mut join, &predicates);
-        convert_to_anti_join(&mut join, &mut conditions, &predicates, ids)
+        convert_to_anti_join(&mut join, &mut conditions, &predicates, factory)
     };
     if !constants.is_empty() {
         let mut columns = cutwise_algebra::pass_fields(join.left.get_fields());
         columns.extend(constants.clone());
-        let pushed = extract_substituted(&mut predicates, &columns);
-        let plan = distribute_predicates(join, conditions, pushed, ids).project(columns);
+        let pushed = extract_substituted(factory, &mut predicates, &columns);
+        let plan = distribute_predicates(join, conditions, pushed, factory).project(columns);
         return apply_filters(plan, predicates);
     }
-    distribute_predicates(join, conditions, predicates, ids).select_fields(fields)
+    distribute_predicates(join, conditions, predicates, factory).select_fields(fields)
 }
 
 /// Makes `join` a semi or anti join if `predicates` fix its mark, and returns the mark's value.
@@ -229,7 +231,7 @@ fn convert_to_anti_join(
     join: &mut Join,
     conditions: &mut [Expr],
     predicates: &[Expr],
-    ids: &mut ColumnAllocator,
+    factory: &mut PlanFactory,
 ) -> Vec<(ColumnId, Expr)> {
     let fields = join.right.get_fields();
     let rejects_matches = |predicate: &Expr| {
@@ -240,7 +242,7 @@ fn convert_to_anti_join(
     if join.kind != JoinKind::Left || !predicates.iter().any(rejects_matches) {
         return Vec::new();
     }
-    let (right, new_ids) = ids.copy_plan(&join.right);
+    let (right, new_ids) = factory.columns.copy_plan(&join.right);
     conditions.iter_mut().for_each(|condition| rename_columns(condition, &new_ids));
     (join.kind, join.right) = (JoinKind::Anti, right);
     fields.into_iter().map(|field| (field.id, Expr::null(field.data_type))).collect()
@@ -251,7 +253,7 @@ fn distribute_predicates(
     join: Join,
     mut conditions: Vec<Expr>,
     mut predicates: Vec<Expr>,
-    ids: &mut ColumnAllocator,
+    factory: &mut PlanFactory,
 ) -> Plan {
     let Join { kind, left, right, .. } = join;
     let (left_columns, right_columns) = (get_column_set(&left), get_column_set(&right));
@@ -287,7 +289,7 @@ fn distribute_predicates(
         }
         right_predicates.extend(to_right);
     }
-    let left = push_filters(left, left_predicates, ids);
-    let right = push_filters(right, right_predicates, ids);
+    let left = push_filters(left, left_predicates, factory);
+    let right = push_filters(right, right_predicates, factory);
     apply_filters(left.join(kind, right, keys, build_conjunction(conditions)), predicates)
 }

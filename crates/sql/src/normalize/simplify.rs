@@ -3,6 +3,7 @@
 
 use cutwise_algebra::{Aggregate, AggregateFunction, Join, JoinKind, Plan, SortKey};
 use cutwise_expression::{Expr, Function};
+use cutwise_runtime::check_cancellation;
 use cutwise_types::Result;
 
 use super::constant_errors::ConstantErrors;
@@ -19,6 +20,7 @@ pub fn simplify_plan(
     errors: ConstantErrors,
 ) -> Result<Plan> {
     let plan = plan.try_map_children(|child| simplify_plan(child, not_null, errors))?;
+    check_cancellation()?;
     let mut plan = remove_null_tests(plan, not_null);
     for expr in plan.list_expressions_mut() {
         errors.fold_expression(expr)?;

@@ -43,7 +43,7 @@ impl CatalogFunction {
 /// [RETURNS SETOF type] {RETURN expression | LANGUAGE internal};
 /// ```
 pub fn parse_catalog_functions(text: &str) -> Result<Vec<CatalogFunction>> {
-    parse_text(text, |parser| {
+    parse_text(text, |parser, _| {
         let mut functions = Vec::new();
         while consume_words(parser, "create function") {
             functions.push(parse_declaration(parser)?);

@@ -15,7 +15,7 @@ use crate::{IsolationLevel, Statement, TransactionModes};
 impl ParsedStatement {
     /// Returns the statement if it is a session, transaction or access command.
     pub fn get_command(&self) -> Option<&Statement> {
-        if let Syntax::Command(command) = &*self.syntax { Some(command) } else { None }
+        if let Syntax::Command(command) = &**self.syntax { Some(command) } else { None }
     }
 }
 

@@ -7,10 +7,12 @@ mod comments;
 mod copy;
 mod cursor;
 mod escape_strings;
+mod grouping;
 mod limits;
 mod subquery_marker;
 mod summary;
 mod tokens;
+mod tree;
 
 use std::sync::Arc;
 
@@ -27,12 +29,13 @@ pub(crate) use copy::{Copy, CopySource};
 pub use limits::MAX_STATEMENT_BYTES;
 pub(crate) use limits::{MAX_NESTING_DEPTH, create_limit_error};
 pub use summary::{REDACTION_MARKER, summarize_invalid_text};
+use tree::SyntaxTree;
 
 const MAX_NAME_BYTES: usize = 63;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct ParsedStatement {
-    pub(crate) syntax: Arc<Syntax>,
+    pub(crate) syntax: Arc<SyntaxTree<Syntax>>,
     /// The name of the time zone of `TIMESTAMPTZ` literals, if it is not that of the session.
     pub(crate) literal_zone: Option<Arc<str>>,
     summary: Arc<str>,
@@ -66,13 +69,17 @@ pub(crate) enum Syntax {
 }
 
 impl ParsedStatement {
-    fn new(syntax: Syntax) -> Self {
-        Self { syntax: Arc::new(syntax), literal_zone: None, summary: Arc::default() }
+    fn new(syntax: Syntax, depth: usize) -> Self {
+        Self {
+            syntax: Arc::new(SyntaxTree::new(syntax, depth)),
+            literal_zone: None,
+            summary: Arc::default(),
+        }
     }
 
     /// Wraps a `statement` that another node has bound.
     pub fn from_bound(statement: Statement, summary: Arc<str>) -> Self {
-        Self { summary, ..Self::new(Syntax::Command(Box::new(statement))) }
+        Self { summary, ..Self::new(Syntax::Command(Box::new(statement)), 0) }
     }
 
     /// Returns the start of the statement's text. It ends before any password.
@@ -84,7 +91,7 @@ impl ParsedStatement {
     /// prepared. As in PostgreSQL, the literals of DDL and `COPY` are read at each execution.
     pub fn fix_literal_zone(&mut self, zone: &TimeZone) {
         use ast::Statement::{Delete, Explain, Insert, Query, Update};
-        let is_planned = match &*self.syntax {
+        let is_planned = match &**self.syntax {
             Syntax::General(statement) => {
                 matches!(**statement, Query(_) | Insert(_) | Update(_) | Delete(_) | Explain { .. })
             }
@@ -96,26 +103,26 @@ impl ParsedStatement {
     /// Whether this is a `SELECT`, `VALUES` or `TABLE` statement.
     pub fn is_query(&self) -> bool {
         use ast::SetExpr::{Delete, Insert, Update};
-        let Syntax::General(statement) = &*self.syntax else { return false };
+        let Syntax::General(statement) = &**self.syntax else { return false };
         matches!(&**statement, ast::Statement::Query(query)
             if !matches!(*query.body, Insert(_) | Update(_) | Delete(_)))
     }
 
     pub fn is_copy(&self) -> bool {
-        matches!(*self.syntax, Syntax::Copy(_))
+        matches!(**self.syntax, Syntax::Copy(_))
     }
 
     /// Whether this is `COMMIT` or `ROLLBACK [TO]`, which a failed transaction still accepts.
     pub fn ends_transaction(&self) -> bool {
-        matches!(&*self.syntax, Syntax::Command(command)
+        matches!(&**self.syntax, Syntax::Command(command)
             if matches!(**command, Statement::Commit | Statement::Rollback | Statement::RollbackToSavepoint(_)))
     }
 
     /// Whether this is a session command or a plain `INSERT` of literals and parameters, which bind
     /// in time proportional to their length.
     pub fn has_only_literals(&self) -> bool {
-        let Syntax::General(statement) = &*self.syntax else {
-            return matches!(*self.syntax, Syntax::Command(_));
+        let Syntax::General(statement) = &**self.syntax else {
+            return matches!(**self.syntax, Syntax::Command(_));
         };
         let ast::Statement::Insert(ast::Insert {
             source: Some(source),
@@ -154,7 +161,7 @@ pub(crate) fn match_plain_values(query: &ast::Query) -> Option<&ast::Values> {
 
 /// Splits `text` at semicolons and parses each statement.
 pub fn parse(text: &str) -> Result<Vec<ParsedStatement>> {
-    parse_text(text, |parser| {
+    parse_text(text, |parser, depth| {
         let (mut statements, mut summarizer) = (Vec::new(), summary::Summarizer::new(text));
         loop {
             while parser.consume_token(&Token::SemiColon) {}
@@ -162,14 +169,14 @@ pub fn parse(text: &str) -> Result<Vec<ParsedStatement>> {
                 return Ok(statements);
             }
             let start_index = parser.index();
-            let mut syntax = parse_statement(parser)?;
+            let mut syntax = parse_statement(parser, depth)?;
             let tokens = (start_index..parser.index()).map(|index| parser.token_at(index));
             let summary =
                 summarizer.summarize_statement(tokens.filter(|token| **token != Token::EOF));
             if let Syntax::Prepare { statement, .. } = &mut syntax {
                 statement.summary = summary.clone();
             }
-            statements.push(ParsedStatement { summary, ..ParsedStatement::new(syntax) });
+            statements.push(ParsedStatement { summary, ..ParsedStatement::new(syntax, depth) });
             if !is_at_statement_end(parser) {
                 parser.expected("end of statement", parser.peek_token())?
             }
@@ -177,12 +184,12 @@ pub fn parse(text: &str) -> Result<Vec<ParsedStatement>> {
     })
 }
 
-pub(crate) fn parse_query(text: &str) -> Result<Box<ast::Query>> {
-    parse_text(text, |parser| Ok(parser.parse_query()?))
+pub(crate) fn parse_query(text: &str) -> Result<SyntaxTree<Box<ast::Query>>> {
+    parse_text(text, |parser, depth| Ok(SyntaxTree::new(parser.parse_query()?, depth)))
 }
 
-pub(crate) fn parse_expression(text: &str) -> Result<ast::Expr> {
-    parse_text(text, |parser| Ok(parser.parse_expr()?))
+pub(crate) fn parse_expression(text: &str) -> Result<SyntaxTree<ast::Expr>> {
+    parse_text(text, |parser, depth| Ok(SyntaxTree::new(parser.parse_expr()?, depth)))
 }
 
 /// Returns text that parses to `expr` again.
@@ -192,23 +199,23 @@ pub(crate) fn format_expression(expr: &ast::Expr) -> Result<String> {
     {
         return Ok(tokens::format_token(&Token::SingleQuotedString(text.clone())));
     }
-    let text = Some(expr.to_string()).filter(|text| parse_expression(text).as_ref() == Ok(expr));
+    let text = Some(expr.to_string()).filter(|text| parse_expression(text).as_deref() == Ok(expr));
     text.ok_or_else(|| Error::unsupported(format_args!("storing the expression {expr}")))
 }
 
 pub(crate) fn parse_object_name(text: &str) -> Result<ast::ObjectName> {
-    parse_text(text, |parser| {
+    parse_text(text, |parser, _| {
         let name = parser.parse_object_name(false)?;
         parser.expect_token(&Token::EOF)?;
         Ok(name)
     })
 }
 
-pub(crate) fn parse_data_type(text: &str) -> Result<ast::DataType> {
-    parse_text(text, |parser| {
+pub(crate) fn parse_data_type(text: &str) -> Result<SyntaxTree<ast::DataType>> {
+    parse_text(text, |parser, depth| {
         let data_type = parser.parse_data_type()?;
         parser.expect_token(&Token::EOF)?;
-        Ok(data_type)
+        Ok(SyntaxTree::new(data_type, depth))
     })
 }
 
@@ -255,18 +262,23 @@ impl From<ParserError> for ParseError {
     }
 }
 
-fn parse_text<T>(text: &str, parse: impl FnOnce(&mut Parser) -> ParseResult<T>) -> Result<T> {
+/// `parse` also gets an upper bound on the depth of the tree.
+fn parse_text<T>(
+    text: &str,
+    parse: impl FnOnce(&mut Parser, usize) -> ParseResult<T>,
+) -> Result<T> {
     if text.len() > MAX_STATEMENT_BYTES {
         return Err(create_limit_error("bytes", MAX_STATEMENT_BYTES));
     }
     let dialect = PostgreSqlDialect {};
     let tokens =
         tokens::tokenize_text(text.trim_start_matches('\u{feff}')).map_err(|error| error.0)?;
-    limits::check_tree_depth(&tokens)?;
-    let tokens = subquery_marker::mark_subqueries(tokens);
+    let depth = limits::check_tree_depth(&tokens)?;
+    let tokens = subquery_marker::mark_subqueries(grouping::regroup_tokens(tokens));
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH);
     let mut parser = parser.with_tokens_with_locations(tokens);
-    parse(&mut parser).map_err(|ParseError(error)| match error.state {
+    let result = tree::run_with_stack(depth, || parse(&mut parser, depth));
+    result.map_err(|ParseError(error)| match error.state {
         SqlState::SYNTAX_ERROR => {
             tokens::find_unparsed_feature(&parser.into_tokens()).map_or(error, Error::unsupported)
         }
@@ -274,7 +286,7 @@ fn parse_text<T>(text: &str, parse: impl FnOnce(&mut Parser) -> ParseResult<T>) 
     })
 }
 
-fn parse_statement(parser: &mut Parser) -> ParseResult<Syntax> {
+fn parse_statement(parser: &mut Parser, depth: usize) -> ParseResult<Syntax> {
     if parser.parse_keyword(Keyword::COPY) {
         return Ok(Syntax::Copy(copy::parse_copy(parser)?));
     }
@@ -285,7 +297,7 @@ fn parse_statement(parser: &mut Parser) -> ParseResult<Syntax> {
         return Ok(syntax);
     }
     if consume_words(parser, "prepare") {
-        return parse_prepare(parser);
+        return parse_prepare(parser, depth);
     }
     if consume_words(parser, "execute") {
         let name = parse_name(parser)?;
@@ -312,7 +324,7 @@ fn parse_statement(parser: &mut Parser) -> ParseResult<Syntax> {
     })
 }
 
-fn parse_prepare(parser: &mut Parser) -> ParseResult<Syntax> {
+fn parse_prepare(parser: &mut Parser, depth: usize) -> ParseResult<Syntax> {
     use ast::Statement::{Delete, Insert, Query, Update};
     if consume_words(parser, "transaction") {
         return Err(Error::unsupported("two-phase commit").into());
@@ -325,7 +337,7 @@ fn parse_prepare(parser: &mut Parser) -> ParseResult<Syntax> {
     if !matches!(statement, Query(_) | Insert(_) | Update(_) | Delete(_)) {
         parser.expected("a query, INSERT, UPDATE or DELETE", first_token)?
     }
-    let statement = ParsedStatement::new(Syntax::General(Box::new(statement)));
+    let statement = ParsedStatement::new(Syntax::General(Box::new(statement)), depth);
     Ok(Syntax::Prepare { name, types, statement })
 }
 

@@ -35,11 +35,23 @@ impl PlanFactory {
                 }
                 operator
             });
-        let previous = pass_last_column(&mut step, recursive.id)
-            .unwrap_or_else(|| self.join_previous_index(&mut step, recursive));
+        // A row inherits the keys of the row that it derives from, unless the step merges or sorts rows.
+        let reorders_rows = |operator: &Plan| {
+            matches!(operator, Plan::Aggregate(_) | Plan::Sort { .. } | Plan::Window(_))
+                && operator.contains_operator(
+                    &|source| matches!(source, Plan::Reference { id, .. } if *id == recursive.id),
+                )
+        };
+        let count = if step.contains_operator(&reorders_rows) { 1 } else { added_fields.len() };
+        let mut inherited = pass_last_columns(&mut step, recursive.id, count)
+            .unwrap_or_else(|| vec![self.join_previous_index(&mut step, recursive)]);
+        let previous = inherited.pop().expect("the index is the last column");
+        let key_values = base_keys.iter().enumerate().map(|(index, key)| {
+            inherited.get(index).map_or_else(|| create_padding(key), Field::to_expr)
+        });
         let operands = vec![previous.to_expr(), Expr::bigint(1)];
         let next = Expr::call(Function::Add, operands, DataType::BigInt);
-        step_columns.extend(self.assign_ids(base_keys.iter().map(create_padding).chain([next])));
+        step_columns.extend(self.assign_ids(key_values.chain([next])));
         recursive.step = step.project(step_columns);
 
         let index_key = SortKey::ascending(added_fields[base_keys.len()].to_expr());
@@ -61,13 +73,15 @@ impl PlanFactory {
     }
 }
 
-/// Makes `plan` output the last column of a reference to `relation`, and returns that column.
-fn pass_last_column(plan: &mut Plan, relation: RelationId) -> Option<Field> {
+/// Makes `plan` output the last `count` columns of a reference to `relation`, and returns them.
+fn pass_last_columns(plan: &mut Plan, relation: RelationId, count: usize) -> Option<Vec<Field>> {
     let (input, columns) = match plan {
-        Plan::Reference { id, fields } if *id == relation => return fields.last().cloned(),
+        Plan::Reference { id, fields } if *id == relation => {
+            return Some(fields[fields.len() - count..].to_vec());
+        }
         Plan::Join(join) if join.kind == JoinKind::Inner => {
-            return pass_last_column(&mut join.left, relation)
-                .or_else(|| pass_last_column(&mut join.right, relation));
+            return pass_last_columns(&mut join.left, relation, count)
+                .or_else(|| pass_last_columns(&mut join.right, relation, count));
         }
         Plan::Join(join) if join.kind != JoinKind::Full => (&mut join.left, None),
         Plan::Filter { input, .. }
@@ -81,9 +95,9 @@ fn pass_last_column(plan: &mut Plan, relation: RelationId) -> Option<Field> {
         }
         _ => return None,
     };
-    let field = pass_last_column(input, relation)?;
+    let fields = pass_last_columns(input, relation, count)?;
     if let Some(columns) = columns {
-        columns.push((field.id, field.to_expr()));
+        columns.extend(pass_fields(fields.clone()));
     }
-    Some(field)
+    Some(fields)
 }

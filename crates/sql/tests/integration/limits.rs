@@ -1,6 +1,6 @@
 //! Statements beyond a limit are refused, and none overflows a test thread's stack.
 
-use cutwise_sql::MAX_STATEMENT_BYTES;
+use cutwise_sql::{MAX_STATEMENT_BYTES, Statement};
 use cutwise_types::SqlState;
 use itertools::Itertools;
 
@@ -35,6 +35,9 @@ fn oversized_statements_are_refused() {
         chain_ctes("SELECT a.id FROM @ a, @ b", 60),
         chain_ctes("SELECT id FROM @ LIMIT 1", 5_000),
         "SELECT * FROM cyclic_view".into(),
+        format!("SELECT 1 FROM meters{}", " JOIN meters".repeat(2_000)),
+        format!("SELECT NULL::int{}", "[]".repeat(300_000)),
+        format!("SELECT count(*) OVER (ORDER BY 1{})", " + 1".repeat(7_900)),
     ] {
         let state = catalog.bind_text(&sql).err().map(|error| error.state);
         assert_eq!(state, Some(SqlState::LIMIT_EXCEEDED), "{sql:.80}");
@@ -61,4 +64,19 @@ fn large_generated_statements_are_accepted() {
     ] {
         assert_eq!(catalog.bind_text(&sql).err(), None, "{sql:.80}");
     }
+}
+
+#[test]
+fn filters_do_not_grow_through_each_nested_projection() {
+    let sql = (0..60).fold("SELECT id FROM meters".to_owned(), |input, _| {
+        format!("SELECT id{} AS id FROM ({input}) nested WHERE id > 0", " + 0".repeat(120))
+    });
+    let Ok(Statement::Query(query)) = Catalog::new().bind_text(&sql) else {
+        panic!("the query was refused");
+    };
+    let mut node_count = 0;
+    query.plan.visit_operators(&mut |operator| {
+        operator.list_expressions().iter().for_each(|expr| expr.visit(&mut |_| node_count += 1));
+    });
+    assert!(node_count < 100_000, "{node_count}");
 }

@@ -160,3 +160,12 @@ fn definitions_cannot_have_parameters() {
         assert_eq!(error.state, SqlState::UNDEFINED_PARAMETER, "{text}");
     }
 }
+
+#[test]
+fn view_records_the_column_count_of_a_system_table() {
+    // The test catalog has each table in every schema.
+    let bound = Catalog::new().bind_text("CREATE VIEW v AS SELECT * FROM cutwise.meters");
+    let Ok(Statement::CreateView { environment, .. }) = bound else { panic!("{bound:?}") };
+    let key = cutwise_types::ViewEnvironment::format_system_key("meters");
+    assert_eq!(environment.column_counts.get(&key), Some(&3));
+}

@@ -1,0 +1,110 @@
+//! A restricted role gets the same results and errors whatever rows its views omit.
+
+use cutwise_engine::{Session, TestCluster};
+use cutwise_types::NodeId;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::{build_ring, run_statement};
+
+const SCHEMA: &str = "
+    CREATE TABLE people (id INTEGER, region TEXT, salary INTEGER, note TEXT, leaves TIMESTAMP);
+    CREATE TABLE regions (name TEXT) WITH (nodes = 's001');
+    CREATE TABLE blocked (name TEXT) WITH (nodes = 's002');
+    CREATE TABLE pairs (number INTEGER) WITH (nodes = 's003');";
+
+/// Each has the rows of the region `north`, and omits those of `south`.
+const VIEWS: [&str; 7] = [
+    "SELECT * FROM people WHERE region = 'north'",
+    "SELECT people.* FROM people JOIN regions ON region = name",
+    "SELECT * FROM people WHERE region IN (SELECT name FROM regions)",
+    "SELECT * FROM people WHERE NOT EXISTS (SELECT FROM blocked WHERE name = region)",
+    "SELECT people.* FROM people LEFT JOIN blocked ON region = name WHERE name IS NULL",
+    "SELECT * FROM people EXCEPT SELECT people.* FROM people JOIN blocked ON region = name",
+    "SELECT * FROM people ORDER BY region LIMIT 4",
+];
+
+/// Integers that fail for the omitted rows, which have the salary 7300.
+const PROBES: [&str; 13] = [
+    "note::int",
+    "1 / (salary - 7300)",
+    "salary * 400000",
+    "extract(year FROM leaves)",
+    "extract(epoch FROM CASE WHEN salary = 7300 THEN timestamp '-infinity' ELSE '2024-01-01' END)",
+    "date_part('day', date_trunc('year', CASE WHEN salary = 7300 THEN timestamp '4714-11-24 BC' END))",
+    "date_part('day', leaves - timestamp '2024-01-01')",
+    "length(substring(note, 1, 7000 - salary))",
+    "(SELECT number FROM pairs WHERE salary = 7300)",
+    "(SELECT count(sum) FROM (SELECT sum(interval '170000000 years') FROM pairs WHERE salary = 7300) q)",
+    "(SELECT max(tile) FROM (SELECT ntile(7300 - salary) OVER () AS tile FROM pairs) q)",
+    "(note LIKE CASE WHEN salary = 7300 THEN 'h\\' ELSE '%' END)::int",
+    "('a' ~ CASE WHEN salary = 7300 THEN '(' ELSE 'a' END)::int",
+];
+
+/// `{view}` stands for a view, and `{probe}` for a probe.
+const QUERIES: [&str; 14] = [
+    "SELECT id FROM {view} WHERE {probe} > 0 ORDER BY 1",
+    "PREPARE probe AS SELECT id FROM {view} WHERE {probe} > 0 ORDER BY 1; EXECUTE probe",
+    "SELECT id FROM {view} WHERE id = 1 OR {probe} > 0 ORDER BY 1",
+    "SELECT {probe}, count(*) FROM {view} GROUP BY 1 ORDER BY 1",
+    "SELECT sum({probe}), max({probe}) FROM {view}",
+    "SELECT id FROM {view} ORDER BY {probe}, id LIMIT 1",
+    "SELECT count(DISTINCT {probe}) FROM {view}",
+    "SELECT count(*) FROM {view} JOIN pairs p ON p.number = {probe}",
+    "SELECT count(*) FROM pairs p WHERE p.number NOT IN (SELECT {probe} FROM {view})",
+    "WITH c AS (SELECT id, {probe} AS x FROM {view}) SELECT count(*) FROM c a JOIN c b USING (x)",
+    "SELECT count(*) FROM (SELECT {probe} AS x FROM {view} UNION ALL SELECT 1) q WHERE x > 0",
+    "SELECT sum(CASE WHEN salary = 7300 THEN interval '170000000 years' END) FROM {view}",
+    "SELECT avg(CASE WHEN salary = 7300 THEN interval '170000000 years' END) FROM {view}",
+    "SELECT sum(CASE WHEN salary = 7300 THEN 9e131071 END) FROM {view}",
+];
+
+async fn start_database(has_omitted_rows: bool) -> (TestCluster, Session) {
+    let cluster = TestCluster::start(build_ring(), SCHEMA, 1).await.unwrap();
+    let open_session = |node, role| cluster.get_node(NodeId(node)).unwrap().open_session(role);
+    for node in 0..4 {
+        let mut text = format!(
+            "INSERT INTO people VALUES ({node}, 'north', 500{node}, '{node}', '2030-01-01')"
+        );
+        if has_omitted_rows {
+            text += &", (9, 'south', 7300, 'hidden', 'infinity')".repeat(50);
+        }
+        open_session(node, TestCluster::USER).run_sql(&text).await.unwrap();
+    }
+    let mut statements = vec![
+        "INSERT INTO regions (name, cutwise_node) VALUES ('north', 's001')".to_owned(),
+        "INSERT INTO blocked (name, cutwise_node) VALUES ('south', 's002')".to_owned(),
+        "INSERT INTO pairs (number, cutwise_node) VALUES (1, 's003'), (2, 's003')".to_owned(),
+        "CREATE ROLE clerk NOACCESS PASSWORD 'first'; GRANT SELECT ON pairs TO clerk".to_owned(),
+    ];
+    statements.extend(VIEWS.iter().enumerate().map(|(index, query)| {
+        format!("CREATE VIEW v{index} AS {query}; GRANT SELECT ON v{index} TO clerk")
+    }));
+    for text in statements {
+        open_session(0, TestCluster::USER).run_sql(&text).await.unwrap();
+    }
+    let session = open_session(0, "clerk");
+    (cluster, session)
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_and_errors_do_not_depend_on_omitted_rows() {
+    let mut databases = [start_database(false).await, start_database(true).await];
+    let (rng, mut differences) = (&mut ChaCha8Rng::seed_from_u64(1), Vec::new());
+    for _ in 0..800 {
+        let view = format!("v{}", rng.random_range(0..VIEWS.len()));
+        let text = QUERIES.choose(rng).unwrap().replace("{view}", &view);
+        let text = text.replace("{probe}", PROBES.choose(rng).unwrap());
+        let mut outcomes = Vec::new();
+        for (_, session) in &mut databases {
+            session.run_sql("DEALLOCATE ALL").await.unwrap();
+            outcomes.push(run_statement(session, &text).await);
+        }
+        assert!(outcomes[0].starts_with('['), "{text}: {}", outcomes[0]);
+        if outcomes[0] != outcomes[1] {
+            differences.push(format!("{text}: {outcomes:?}"));
+        }
+    }
+    assert!(differences.is_empty(), "{differences:#?}");
+}

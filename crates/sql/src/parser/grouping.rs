@@ -1,0 +1,117 @@
+//! Regroups the tokens of constructs that sqlparser reads only in another spelling.
+
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::tokens::get_keyword;
+
+/// The state between a pair of parentheses.
+#[derive(Default)]
+struct Group {
+    start_index: usize,
+    /// The joins that await their `ON` or `USING`, innermost last.
+    open_joins: Vec<OpenJoin>,
+    is_natural_join: bool,
+    is_in_select_list: bool,
+    /// The index of the `FOR` in a call of `substring`, and that of a `FROM` after it.
+    clause_indexes: (Option<usize>, Option<usize>),
+}
+
+struct OpenJoin {
+    operand_index: usize,
+    needs_parentheses: bool,
+}
+
+/// `tokens` has no whitespace. The rewrites are:
+///
+/// - `a JOIN b CROSS JOIN c ON x` to `a JOIN (b CROSS JOIN c) ON x`, also with `NATURAL`;
+/// - `SELECT x ON CONFLICT` to `SELECT x WHERE true ON CONFLICT`, in which `ON` is no alias;
+/// - `LIKE ALL (query)` to `LIKE ALL ((query))`;
+/// - `substring(s FOR n FROM i)` to `substring(s FROM i FOR n)`.
+pub fn regroup_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::{
+        ALL, CONFLICT, CROSS, DISTINCT, FETCH, FOR, FROM, GROUP, HAVING, ILIKE, JOIN, LIKE, LIMIT,
+        NATURAL, OFFSET, ON, ORDER, SELECT, SUBSTRING, USING, VALUES, WHERE, WINDOW,
+    };
+    if !tokens
+        .iter()
+        .any(|token| matches!(get_keyword(token), CROSS | NATURAL | ALL | FOR | CONFLICT))
+    {
+        return tokens;
+    }
+    let (mut output, mut parents, mut group) = (Vec::new(), Vec::new(), Group::default());
+    for token in tokens {
+        let index = output.len();
+        match get_keyword(&token) {
+            _ if token == Token::LParen => {
+                let inner = Group { start_index: index, ..Group::default() };
+                parents.push(std::mem::replace(&mut group, inner));
+            }
+            _ if token == Token::RParen
+                && let Some(parent) = parents.pop() =>
+            {
+                let Group { start_index, clause_indexes, .. } =
+                    std::mem::replace(&mut group, parent);
+                let get_preceding = |distance| get_keyword_before(&output, start_index, distance);
+                let first = output.get(start_index + 1).map(get_keyword);
+                match (get_preceding(2), get_preceding(1), first, clause_indexes) {
+                    (LIKE | ILIKE, ALL, Some(SELECT | VALUES | Keyword::WITH), _) => {
+                        parenthesize_tail(&mut output, start_index + 1);
+                    }
+                    (_, SUBSTRING, _, (Some(for_index), Some(from_index))) => {
+                        output[for_index..].rotate_left(from_index - for_index);
+                    }
+                    _ => {}
+                }
+            }
+            _ if token == Token::SemiColon && parents.is_empty() => group = Group::default(),
+            _ if token == Token::Comma => group.open_joins.clear(),
+            _ if output.last().is_some_and(|previous| *previous == Token::Period) => {}
+            NATURAL => group.is_natural_join = true,
+            JOIN if std::mem::take(&mut group.is_natural_join)
+                || get_keyword_before(&output, index, 1) == CROSS =>
+            {
+                group
+                    .open_joins
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|join| join.needs_parentheses = true);
+            }
+            JOIN => group
+                .open_joins
+                .push(OpenJoin { operand_index: index + 1, needs_parentheses: false }),
+            ON | USING => {
+                if let Some(join) = group.open_joins.pop().filter(|join| join.needs_parentheses) {
+                    parenthesize_tail(&mut output, join.operand_index);
+                }
+            }
+            FOR => group.clause_indexes = (Some(index), None),
+            FROM if get_keyword_before(&output, index, 1) != DISTINCT => {
+                (group.clause_indexes.1, group.is_in_select_list) = (Some(index), false);
+            }
+            SELECT => group.is_in_select_list = true,
+            WHERE | GROUP | HAVING | WINDOW | ORDER | LIMIT | OFFSET | FETCH | VALUES => {
+                group.is_in_select_list = false
+            }
+            CONFLICT if group.is_in_select_list && get_keyword_before(&output, index, 1) == ON => {
+                let span = output[index - 1].span;
+                let clause = ["WHERE", "TRUE"]
+                    .map(|word| TokenWithSpan::new(Token::make_keyword(word), span));
+                output.splice(index - 1..index - 1, clause);
+            }
+            _ => {}
+        }
+        output.push(token);
+    }
+    output
+}
+
+fn get_keyword_before(tokens: &[TokenWithSpan], index: usize, distance: usize) -> Keyword {
+    index.checked_sub(distance).map_or(Keyword::NoKeyword, |index| get_keyword(&tokens[index]))
+}
+
+fn parenthesize_tail(tokens: &mut Vec<TokenWithSpan>, start_index: usize) {
+    let spans = [tokens[start_index].span, tokens[tokens.len() - 1].span];
+    tokens.insert(start_index, TokenWithSpan::new(Token::LParen, spans[0]));
+    tokens.push(TokenWithSpan::new(Token::RParen, spans[1]));
+}
