@@ -78,7 +78,7 @@ impl CatalogFile {
         // A value that is being written may already have been sent to another node.
         let _guard = self.write_lock.lock().await;
         let (disk, name) = (self.disk.clone(), self.name);
-        let Some(content) = run_blocking(move || disk.read_file(name)).await? else {
+        let Some(content) = run_blocking(move || disk.read_recoverable_file(name)).await? else {
             return Ok(None);
         };
         let parts = content.split_first_chunk();

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
+use crate::mapping::MappedFile;
 use crate::{Disk, FileReader};
 
 /// The error number of an unreadable sector, which has no stable `ErrorKind`.
@@ -66,9 +67,9 @@ impl Disk for FileSystemDisk {
         allow_missing(reader).map_err(convert_error("open", &path))
     }
 
-    fn map_file(&self, name: &str) -> Result<Option<Bytes>> {
+    fn map_file(&self, name: &str) -> Result<Option<Arc<dyn FileReader>>> {
         let path = self.path.join(name);
-        allow_missing(map_path(&path)).map_err(convert_error("map", &path))
+        allow_missing(map_path(&path)).map_err(|error| convert_read_error(error, &path))
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<()> {
@@ -216,17 +217,14 @@ fn read_path(path: &Path) -> io::Result<Bytes> {
     Ok(content.into())
 }
 
-fn map_path(path: &Path) -> io::Result<Bytes> {
+fn map_path(path: &Path) -> io::Result<Arc<dyn FileReader>> {
     let mut file = File::open(path)?;
     if file.metadata()?.len() < MIN_MAPPED_BYTES {
         let mut content = Vec::new();
         file.read_to_end(&mut content)?;
-        return Ok(content.into());
+        return Ok(Arc::new(Bytes::from(content)));
     }
-    // SAFETY: the directory lock excludes other nodes, and `Disk` has no operation that truncates
-    // a file or overwrites its bytes.
-    let mapping = unsafe { memmap2::Mmap::map(&file)? };
-    Ok(Bytes::from_owner(mapping))
+    Ok(Arc::new(MappedFile::new(&file, path)?))
 }
 
 fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {

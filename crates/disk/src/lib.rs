@@ -1,11 +1,13 @@
 //! The files of a node, behind a trait that a simulation can replace.
 
 mod file_system;
+mod mapping;
 #[cfg(any(test, feature = "testing"))]
 mod memory;
 mod private_file;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_types::{Error, Result, SqlState};
@@ -25,9 +27,23 @@ pub trait Disk: Send + Sync + 'static {
     /// has the state `DATA_CORRUPTED`; after any other error the file may be intact.
     fn read_file(&self, name: &str) -> Result<Option<Bytes>>;
 
-    /// Like [`read_file`](Self::read_file), without a copy. The content stays valid after the file
-    /// is replaced or removed.
-    fn map_file(&self, name: &str) -> Result<Option<Bytes>>;
+    /// Like [`read_file`](Self::read_file), for a file that can be rebuilt: one with an unreadable
+    /// sector counts as absent.
+    fn read_recoverable_file(&self, name: &str) -> Result<Option<Bytes>> {
+        match self.read_file(name) {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+                tracing::warn!(%error, "ignoring an unreadable file");
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    /// Like [`open_file`](Self::open_file), but holds no file descriptor. A damaged file may read as
+    /// zeros, so the caller needs checksums.
+    fn map_file(&self, name: &str) -> Result<Option<Arc<dyn FileReader>>> {
+        Ok(self.open_file(name)?.map(Arc::from))
+    }
 
     /// Opens a file for reads of parts of it, or returns `None` if it does not exist.
     fn open_file(&self, name: &str) -> Result<Option<Box<dyn FileReader>>> {
@@ -88,6 +104,10 @@ pub trait FileReader: Send + Sync {
 
     /// An unreadable sector and a `range` past the end have the state `DATA_CORRUPTED`.
     fn read_range(&self, range: Range<usize>) -> Result<Bytes>;
+
+    fn read_all(&self) -> Result<Bytes> {
+        self.read_range(0..self.get_length())
+    }
 }
 
 impl FileReader for Bytes {
@@ -108,7 +128,7 @@ mod tests {
 
     fn check_file_operations(disk: &dyn Disk) {
         assert_eq!(disk.read_file("log").unwrap(), None);
-        assert_eq!(disk.map_file("log").unwrap(), None);
+        assert!(disk.map_file("log").unwrap().is_none());
         assert!(disk.append_to_file("log", b"a").is_err());
         disk.replace_file("log", b"ab").unwrap();
         disk.append_to_file("log", b"c").unwrap();
@@ -128,7 +148,8 @@ mod tests {
         let reader = disk.open_file("data").unwrap().unwrap();
         disk.remove_file("data").unwrap();
         disk.remove_file("data").unwrap();
-        assert_eq!(mapped, content);
+        assert_eq!(mapped.read_all().unwrap(), content);
+        assert_eq!(mapped.read_range(5..2 << 20).unwrap_err().state, SqlState::DATA_CORRUPTED);
         assert_eq!(reader.read_range(5..reader.get_length()).unwrap(), content[5..]);
         assert_eq!(reader.read_range(5..2 << 20).unwrap_err().state, SqlState::DATA_CORRUPTED);
         assert_eq!(disk.list_files().unwrap(), ["log"]);

@@ -36,6 +36,7 @@ struct MemoryFile {
     /// The offset of the bytes whose sync failed. As on Linux, they stay readable, a later sync
     /// succeeds without writing them, and a power loss discards them.
     failed_offset: Option<usize>,
+    has_unreadable_sector: bool,
 }
 
 impl MemoryDisk {
@@ -65,6 +66,13 @@ impl MemoryDisk {
             && let Some(index) = offset.checked_rem(file.content.len())
         {
             file.content[index] ^= 0xff;
+        }
+    }
+
+    /// Makes reads of the file fail until it is replaced. Ignores a missing file.
+    pub fn damage_sector(&self, name: &str) {
+        if let Some(file) = self.state.lock().image.files.get_mut(name) {
+            file.has_unreadable_sector = true;
         }
     }
 
@@ -138,11 +146,11 @@ impl Disk for MemoryDisk {
         if state.failing_read_name.as_deref() == Some(name) {
             return Err(Error::new(SqlState::IO_ERROR, format!("cannot read {name}")));
         }
-        Ok(state.image.files.get(name).map(|file| file.content.clone().into()))
-    }
-
-    fn map_file(&self, name: &str) -> Result<Option<Bytes>> {
-        self.read_file(name)
+        let file = state.image.files.get(name);
+        if file.is_some_and(|file| file.has_unreadable_sector) {
+            return Err(Error::corrupted(format!("cannot read {name}: I/O error")));
+        }
+        Ok(file.map(|file| file.content.clone().into()))
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<()> {
@@ -152,7 +160,7 @@ impl Disk for MemoryDisk {
         let file = MemoryFile {
             content: content.to_vec(),
             synced_length: content.len(),
-            failed_offset: None,
+            ..MemoryFile::default()
         };
         state.image.files.insert(name.to_owned(), file);
         Ok(())

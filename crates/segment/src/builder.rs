@@ -55,7 +55,7 @@ impl SegmentBuilder {
                 self.finish_run()?;
             }
         }
-        let run_bytes: usize = self.runs.iter().map(|run| run.bytes().len()).sum();
+        let run_bytes: usize = self.runs.iter().map(Segment::count_bytes).sum();
         if run_bytes > MAX_RUN_BYTES { self.merge_runs() } else { Ok(Vec::new()) }
     }
 
@@ -95,7 +95,7 @@ impl SegmentBuilder {
         let runs = std::mem::take(&mut self.runs);
         let Some(time_column) = self.time_column.filter(|&column| have_overlap(&runs, column))
         else {
-            return Ok(runs.iter().map(|run| run.bytes().clone()).collect());
+            return runs.iter().map(Segment::read_bytes).collect();
         };
         let open_columns = |run| {
             let readers = (0..self.column_count).map(|index| Segment::open_column(run, index));

@@ -82,7 +82,7 @@ impl<'a> ColumnReader<'a> {
 
     pub fn read_block(&self, block_index: usize) -> Result<Column> {
         let block = &self.layout.blocks[block_index];
-        let bytes = block.extent.read(self.segment)?;
+        let bytes = &block.extent.read(self.segment)?;
         let row_count = block.zone.row_count as usize;
         let Some(packing) = block.packing else {
             let column = decode_single_column(bytes)?;
@@ -102,7 +102,7 @@ impl<'a> ColumnReader<'a> {
         if block.packing.is_some() || !may_be_text {
             return Ok(None);
         }
-        match LazyTexts::decode(block.extent.read(self.segment)?)? {
+        match LazyTexts::decode(&block.extent.read(self.segment)?)? {
             Some(texts) if texts.row_count() as u64 != block.zone.row_count => {
                 Err(create_format_error())
             }

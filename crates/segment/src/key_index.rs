@@ -3,7 +3,10 @@
 //! The high bits of a hash select a page. A page is a sorted list of 32-bit entries, each the next
 //! 24 bits of a hash and a block index. journal/key-indexes.md has the measurements.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use cutwise_disk::FileReader;
 use cutwise_types::{Column, Error, Result, hash_rows};
 
 use crate::Segment;
@@ -38,7 +41,7 @@ impl KeyHashes {
 /// Cloning is cheap.
 #[derive(Clone)]
 pub struct KeyIndex {
-    bytes: Bytes,
+    file: Arc<dyn FileReader>,
     page_bits: u32,
     /// Makes the checksums fail for another segment, other columns or another page count.
     checksum_seed: u32,
@@ -89,12 +92,22 @@ impl KeyIndex {
 
     /// Reads only the header. Each page is verified whenever it is read.
     pub fn open(bytes: Bytes, segment: &Segment, columns: &[usize]) -> Result<Self> {
-        let page_bits = bytes.strip_prefix(HEADER).and_then(<[u8]>::first).copied().map(u32::from);
+        Self::open_file(Arc::new(bytes), segment, columns)
+    }
+
+    /// As [`Self::open`].
+    pub fn open_file(
+        file: Arc<dyn FileReader>,
+        segment: &Segment,
+        columns: &[usize],
+    ) -> Result<Self> {
+        let header = file.read_range(0..file.get_length().min(DIRECTORY_OFFSET))?;
+        let page_bits = header.strip_prefix(HEADER).and_then(<[u8]>::first).copied().map(u32::from);
         let page_bits = page_bits.filter(|&bits| bits <= MAX_PAGE_BITS).ok_or_else(|| {
             Error::corrupted(format!("a key index of segment {} has no header", segment.id()))
         })?;
         let checksum_seed = compute_checksum_seed(segment, columns, page_bits);
-        Ok(Self { bytes, page_bits, checksum_seed })
+        Ok(Self { file, page_bits, checksum_seed })
     }
 
     /// Checks every page against its checksum.
@@ -109,6 +122,7 @@ impl KeyIndex {
         let mut has_match = [false; MAX_INDEXED_BLOCK_COUNT];
         for page_hashes in hashes.0.chunk_by(|left, right| split(left).0 == split(right).0) {
             let page = self.read_page(split(&page_hashes[0]).0)?;
+            let page = page.as_chunks().0;
             for (_, fingerprint) in page_hashes.iter().map(split) {
                 let start = page.partition_point(|entry| get_fingerprint(entry) < fingerprint);
                 page[start..]
@@ -120,21 +134,21 @@ impl KeyIndex {
         Ok((0..has_match.len()).filter(|&block_index| has_match[block_index]).collect())
     }
 
-    fn read_page(&self, page_index: usize) -> Result<&[[u8; ENTRY_BYTES]]> {
-        let read = || {
-            let (directory, entries) = self.bytes[DIRECTORY_OFFSET..]
-                .split_at_checked(DIRECTORY_ENTRY_BYTES << self.page_bits)?;
-            let read_word = |index: usize| u32::from_le_bytes(directory.as_chunks().0[index]);
-            let get_end = |page_index| read_word(2 * page_index) as usize * ENTRY_BYTES;
-            let start = page_index.checked_sub(1).map_or(0, get_end);
-            entries.get(start..get_end(page_index)).filter(|page| {
-                compute_checksum(self.checksum_seed, page_index, page)
-                    == read_word(2 * page_index + 1)
-            })
-        };
-        read().map(|page| page.as_chunks().0).ok_or_else(|| {
-            Error::corrupted(format!("checksum mismatch in page {page_index} of a key index"))
-        })
+    fn read_page(&self, page_index: usize) -> Result<Bytes> {
+        let get_offset = |page_index: usize| DIRECTORY_OFFSET + page_index * DIRECTORY_ENTRY_BYTES;
+        let first_offset = get_offset(page_index.saturating_sub(1));
+        let directory = self.file.read_range(first_offset..get_offset(page_index + 1))?;
+        let words = directory.as_chunks().0;
+        let read_word = |index: usize| u32::from_le_bytes(words[index]);
+        let get_end =
+            |word_index| get_offset(1 << self.page_bits) + read_word(word_index) as usize * ENTRY_BYTES;
+        let start = if page_index == 0 { get_offset(1 << self.page_bits) } else { get_end(0) };
+        let page = self.file.read_range(start..get_end(words.len() - 2))?;
+        if compute_checksum(self.checksum_seed, page_index, &page) != read_word(words.len() - 1) {
+            let message = format!("checksum mismatch in page {page_index} of a key index");
+            return Err(Error::corrupted(message));
+        }
+        Ok(page)
     }
 }
 

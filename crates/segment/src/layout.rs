@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use cutwise_encoding::IntegerMapping;
 use cutwise_types::{Error, Result, Text};
 use serde::{Deserialize, Serialize};
@@ -88,8 +89,8 @@ impl Extent {
 
     /// Returns the bytes of the extent. Every call verifies their checksum, because the kernel may
     /// have read the pages of a mapped file again.
-    pub fn read<'a>(&self, segment: &'a Segment) -> Result<&'a [u8]> {
-        let bytes = segment.bytes().get(self.range.clone());
+    pub fn read(&self, segment: &Segment) -> Result<Bytes> {
+        let bytes = Some(segment.read_range(self.range.clone())?);
         bytes.filter(|bytes| crc32fast::hash(bytes) == self.checksum).ok_or_else(|| {
             segment.mark_corrupted();
             Error::corrupted(format!(

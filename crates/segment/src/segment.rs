@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use cutwise_disk::FileReader;
 use cutwise_encoding::{decode_integer_set, encode_integer_set};
-use cutwise_types::{Batch, Column, Error, Result};
+use cutwise_types::{Batch, Column, Error, Result, SqlState};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -23,6 +24,7 @@ pub const BLOCK_ROW_COUNT: usize = 4096;
 pub const SEGMENT_ROW_COUNT: usize = 1 << 20;
 
 const MAGIC: &[u8; 4] = b"CWSG";
+const HEADER_BYTES: usize = MAGIC.len() + 1;
 const FORMAT_VERSION: u8 = 1;
 /// The version of a segment whose footer ends with the offsets of its row ids.
 const SPARSE_FORMAT_VERSION: u8 = 2;
@@ -44,7 +46,7 @@ impl std::fmt::Display for SegmentId {
 #[derive(Clone)]
 pub struct Segment {
     id: SegmentId,
-    bytes: Bytes,
+    file: Arc<dyn FileReader>,
     footer: Arc<Footer>,
     row_offsets: Option<Arc<RoaringBitmap>>,
     pub(crate) indexes: Arc<IndexSet>,
@@ -102,10 +104,17 @@ impl Segment {
 
     /// Reads and verifies only the footer. Each block is verified whenever it is read.
     pub fn open(bytes: Bytes) -> Result<Self> {
+        Self::open_file(Arc::new(bytes))
+    }
+
+    /// As [`Self::open`].
+    pub fn open_file(file: Arc<dyn FileReader>) -> Result<Self> {
+        let length = file.get_length();
         let create_error =
-            |cause: &str| Error::corrupted(format!("a segment of {} bytes {cause}", bytes.len()));
-        match bytes.strip_prefix(MAGIC).and_then(<[u8]>::first) {
-            Some(&(FORMAT_VERSION | SPARSE_FORMAT_VERSION)) => {}
+            |cause: &str| Error::corrupted(format!("a segment of {length} bytes {cause}"));
+        let header = file.read_range(0..length.min(HEADER_BYTES))?;
+        let version = match header.strip_prefix(MAGIC).and_then(<[u8]>::first) {
+            Some(&version @ (FORMAT_VERSION | SPARSE_FORMAT_VERSION)) => version,
             Some(version) => {
                 let cause = format!(
                     "has format version {version}, expected {FORMAT_VERSION} or {SPARSE_FORMAT_VERSION}"
@@ -113,15 +122,19 @@ impl Segment {
                 return Err(create_error(&cause));
             }
             None => return Err(create_error("has no segment header")),
-        }
+        };
+        let trailer = file.read_range(length.saturating_sub(TRAILER_BYTES)..length)?;
+        let footer_length = trailer.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
+        let footer_start = length.saturating_sub(TRAILER_BYTES + footer_length as usize);
         let (id, footer, row_offsets) =
-            parse_footer(&bytes).ok_or_else(|| create_error("has a corrupted footer"))?;
-        Ok(Self { id, bytes, footer: Arc::new(footer), row_offsets, indexes: Arc::default() })
+            parse_footer(version, &file.read_range(footer_start..length)?)
+                .ok_or_else(|| create_error("has a corrupted footer"))?;
+        Ok(Self { id, file, footer: Arc::new(footer), row_offsets, indexes: Arc::default() })
     }
 
     /// Checks every byte against the content hash.
     pub fn verify(&self) -> Result<()> {
-        if xxh3_128(&self.bytes[..self.bytes.len() - HASH_OFFSET_FROM_END]) == self.id.0 {
+        if xxh3_128(&self.read_range(0..self.count_bytes() - HASH_OFFSET_FROM_END)?) == self.id.0 {
             return Ok(());
         }
         Err(Error::corrupted(format!("segment {} does not match its content hash", self.id)))
@@ -140,8 +153,22 @@ impl Segment {
         self.id
     }
 
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+    pub fn count_bytes(&self) -> usize {
+        self.file.get_length()
+    }
+
+    /// Returns the whole encoded segment, unverified.
+    pub fn read_bytes(&self) -> Result<Bytes> {
+        self.read_range(0..self.count_bytes())
+    }
+
+    /// Returns a part of the encoded segment, unverified.
+    pub fn read_range(&self, range: Range<usize>) -> Result<Bytes> {
+        self.file.read_range(range).inspect_err(|error| {
+            if error.state == SqlState::DATA_CORRUPTED {
+                self.mark_corrupted();
+            }
+        })
     }
 
     pub fn row_count(&self) -> usize {
@@ -247,16 +274,20 @@ impl std::fmt::Debug for Segment {
     }
 }
 
-fn parse_footer(bytes: &[u8]) -> Option<(SegmentId, Footer, Option<Arc<RoaringBitmap>>)> {
+/// `bytes` are the footer and the trailer.
+fn parse_footer(
+    version: u8,
+    bytes: &[u8],
+) -> Option<(SegmentId, Footer, Option<Arc<RoaringBitmap>>)> {
     let (checked_bytes, checksum) = bytes.split_last_chunk()?;
     let (hashed_bytes, hash) = checked_bytes.split_last_chunk()?;
-    let footer_length = u32::from_le_bytes(*hashed_bytes.last_chunk()?) as usize;
-    let footer_start = (bytes.len() - TRAILER_BYTES).checked_sub(footer_length)?;
-    if crc32fast::hash(&checked_bytes[footer_start..]) != u32::from_le_bytes(*checksum) {
+    let (footer_bytes, footer_length) = hashed_bytes.split_last_chunk()?;
+    if u32::from_le_bytes(*footer_length) as usize != footer_bytes.len()
+        || crc32fast::hash(checked_bytes) != u32::from_le_bytes(*checksum)
+    {
         return None;
     }
-    let (footer, suffix): (Footer, _) =
-        postcard::take_from_bytes(&bytes[footer_start..][..footer_length]).ok()?;
+    let (footer, suffix): (Footer, _) = postcard::take_from_bytes(footer_bytes).ok()?;
     let row_count = u64::from(footer.row_count);
     let has_expected_blocks = |column: &ColumnLayout| {
         let first_rows = (0..row_count).step_by(BLOCK_ROW_COUNT);
@@ -264,7 +295,7 @@ fn parse_footer(bytes: &[u8]) -> Option<(SegmentId, Footer, Option<Arc<RoaringBi
         column.blocks.iter().map(|block| block.zone.row_count).eq(lengths)
     };
     let is_valid = footer.columns.iter().all(has_expected_blocks);
-    let row_offsets = match bytes[MAGIC.len()] {
+    let row_offsets = match version {
         SPARSE_FORMAT_VERSION => Some(Arc::new(parse_row_offsets(suffix, row_count)?)),
         _ => None,
     };

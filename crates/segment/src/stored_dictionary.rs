@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cutwise_encoding::decode_integer_set;
 use cutwise_types::{ColumnData, Result, Text};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -19,7 +20,7 @@ const MAX_MERGED_ENTRY_COUNT: u64 = 1 << 18;
 
 pub(crate) struct StoredDictionary<'a> {
     layout: &'a ColumnLayout,
-    bytes: &'a [u8],
+    bytes: Bytes,
     is_text: bool,
     /// Covers `bytes` and `is_text`.
     pub hash: u128,
@@ -33,7 +34,8 @@ impl<'a> StoredDictionary<'a> {
             ColumnFormat::TextDictionary(extent) => (extent.read(segment)?, true),
             ColumnFormat::Direct(_) | ColumnFormat::Batches => return Ok(None),
         };
-        Ok(Some(Self { layout, bytes, is_text, hash: xxh3_128_with_seed(bytes, is_text.into()) }))
+        let hash = xxh3_128_with_seed(&bytes, is_text.into());
+        Ok(Some(Self { layout, bytes, is_text, hash }))
     }
 
     pub fn decode_for_scan(&self, scan: &mut ScanDictionary) -> Result<Dictionary> {
@@ -41,9 +43,9 @@ impl<'a> StoredDictionary<'a> {
             return Ok(self.decode_entries()?.0);
         }
         if self.layout.sketch.estimate_count() <= MAX_MERGED_ENTRY_COUNT {
-            return scan.merge_texts(self.bytes);
+            return scan.merge_texts(&self.bytes);
         }
-        let (texts, codes) = decode_texts(self.bytes)?;
+        let (texts, codes) = decode_texts(&self.bytes)?;
         Ok(Dictionary::CommonTexts { texts, codes: Arc::new(codes) })
     }
 
@@ -62,11 +64,11 @@ impl<'a> StoredDictionary<'a> {
     /// Also returns the size in memory.
     fn decode_entries(&self) -> Result<(Dictionary, usize)> {
         if !self.is_text {
-            let entries = decode_integer_set(self.bytes)?;
+            let entries = decode_integer_set(&self.bytes)?;
             let byte_count = size_of_val(entries.as_slice());
             return Ok((Dictionary::Integers(Arc::new(entries)), byte_count));
         }
-        let texts = share_dictionary(self.bytes, |bytes| {
+        let texts = share_dictionary(&self.bytes, |bytes| {
             let (dictionary, codes) = decode_texts(bytes)?;
             Ok(codes.iter().map(|&code| dictionary[code as usize].clone()).collect())
         })?;

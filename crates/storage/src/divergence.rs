@@ -19,6 +19,7 @@ use crate::fragment::Fragment;
 use crate::fragment::lineage::Lineage;
 use crate::local::LocalCopy;
 use crate::local::log_format::{Record, decode_records, encode_checkpoint};
+use crate::local::scrubber::discard_all_corrupted_segments;
 use crate::local::state::Role;
 use crate::protocol::Request;
 
@@ -52,7 +53,7 @@ impl DivergedCopy {
     /// The log comes last, so the rows are saved whole or not at all. Blocking.
     fn write_files(self, disk: &dyn Disk, rows: &Fragment) -> Result<()> {
         for segment in rows.tables.values().flat_map(|table| table.list_segments()) {
-            disk.replace_file(&self.get_segment_name(segment.id()), segment.bytes())?;
+            disk.replace_file(&self.get_segment_name(segment.id()), &segment.read_bytes()?)?;
         }
         disk.replace_file(&self.get_log_name(), &encode_checkpoint(rows))
     }
@@ -65,7 +66,7 @@ impl DivergedCopy {
             return Err(Error::corrupted(format!("{name} has no checkpoint")));
         };
         let find_segment =
-            |id| Segment::open(disk.map_file(&self.get_segment_name(id)).ok()??).ok();
+            |id| Segment::open_file(disk.map_file(&self.get_segment_name(id)).ok()??).ok();
         let rows = image.restore_fragment(&find_segment)?;
         match rows.count_missing_rows() {
             0 => Ok(rows),
@@ -114,6 +115,7 @@ pub(crate) async fn save_diverged_rows(
     position: Position,
     successor: &Lineage,
 ) -> Result<()> {
+    discard_all_corrupted_segments(copy);
     let fragment = copy.read_state().get_latest_fragment()?;
     if fragment.position != position {
         return Err(create_refusal(format!("the copy has left entry {}", position.sequence)));

@@ -87,7 +87,7 @@ impl SteadyClock {
 /// A damaged file counts as absent, so that it does not stop expiry.
 async fn load_time(node: &Node) -> Result<Option<i64>> {
     let disk = node.store.get_disk();
-    let content = run_blocking(move || disk.read_file(FILE_NAME)).await?;
+    let content = run_blocking(move || disk.read_recoverable_file(FILE_NAME)).await?;
     let time = content.and_then(|content| str::from_utf8(&content).ok()?.parse().ok());
     Ok(time.filter(|&time| time >= MIN_PLAUSIBLE_TIME))
 }

@@ -86,7 +86,7 @@ fn a_restarted_node_reads_no_row_of_an_unchanged_model() {
     let expected = cluster.run_query(None, &[("v50", 1)]).unwrap();
     cluster.caches[0] = create_sectioned_cache(&disk, 64);
     let PartRows::Segment(segment) = &mut cluster.snapshots[0].parts[0].rows else { panic!() };
-    let mut bytes = segment.bytes().to_vec();
+    let mut bytes = segment.read_bytes().unwrap().to_vec();
     // Only the footer, which has the segment's hash, stays intact.
     let footer_end = bytes.len() - 24;
     let footer_length = u32::from_le_bytes(*bytes[footer_end..].first_chunk().unwrap());

@@ -76,7 +76,7 @@ fn join_tables(column: usize) -> Plan {
 /// Returns a copy of `segment`, without indexes, with one damaged block in the middle of `column`.
 fn damage_block(segment: &Segment, column: usize) -> Segment {
     let end: u64 = (0..=column).map(|index| segment.get_encoded_bytes(index).unwrap()).sum();
-    let mut bytes = segment.bytes().to_vec();
+    let mut bytes = segment.read_bytes().unwrap().to_vec();
     bytes[end as usize - 30_000] ^= 1;
     Segment::open(bytes.into()).unwrap()
 }

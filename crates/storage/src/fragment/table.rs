@@ -53,7 +53,7 @@ pub(crate) fn set_live_offsets(part: &mut Part, live_offsets: RoaringBitmap) -> 
 
 pub(crate) fn count_stored_bytes(part: &Part) -> usize {
     match &part.rows {
-        PartRows::Segment(segment) => segment.bytes().len(),
+        PartRows::Segment(segment) => segment.count_bytes(),
         PartRows::Memory(batch) => batch.estimate_bytes(),
     }
 }

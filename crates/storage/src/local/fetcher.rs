@@ -194,12 +194,12 @@ pub(crate) fn read_segment_chunk(
     id: SegmentId,
     offset: usize,
 ) -> Result<SegmentChunk> {
-    let segment = copy.segments.find_segment(id).filter(|segment| offset < segment.bytes().len());
+    let segment = copy.segments.find_segment(id).filter(|segment| offset < segment.count_bytes());
     let segment = segment
         .ok_or_else(|| create_refusal(format!("offset {offset} of segment {id} does not exist")))?;
-    let segment_bytes = segment.bytes().len();
-    let content = &segment.bytes()[offset..segment_bytes.min(offset + CHUNK_BYTES)];
-    let compressed = zstd::bulk::compress(content, ZSTD_LEVEL).expect("zstd compresses any bytes");
+    let segment_bytes = segment.count_bytes();
+    let content = segment.read_range(offset..segment_bytes.min(offset + CHUNK_BYTES))?;
+    let compressed = zstd::bulk::compress(&content, ZSTD_LEVEL).expect("zstd compresses any bytes");
     Ok(SegmentChunk { segment_bytes, compressed_content: compressed.into() })
 }
 

@@ -1,5 +1,7 @@
 //! The files of key indexes. They are derived data, so no failure here fails a write or a start.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cutwise_disk::Disk;
 use cutwise_segment::{KeyIndex, Segment, SegmentId};
@@ -39,13 +41,13 @@ pub(crate) fn load_index(
     segment: &Segment,
     columns: &[usize],
 ) -> Result<()> {
-    // In a mapping, an unreadable sector would end the process with SIGBUS, at every start.
     KeyIndex::open(disk.read_file(name)?.unwrap_or_default(), segment, columns)?.verify()?;
     attach_file(disk, name, segment, columns)
 }
 
 fn attach_file(disk: &dyn Disk, name: &str, segment: &Segment, columns: &[usize]) -> Result<()> {
-    let index = KeyIndex::open(disk.map_file(name)?.unwrap_or_default(), segment, columns)?;
+    let file = disk.map_file(name)?.unwrap_or_else(|| Arc::new(Bytes::new()));
+    let index = KeyIndex::open_file(file, segment, columns)?;
     segment.attach_index(columns, index);
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Reads a copy from the disk at start-up.
 //!
-//! Damage is not an error. A torn or corrupted log is an older log, and the rows of a corrupted
-//! segment are missing rows; reconciliation repairs both.
+//! Damage is not an error. A torn, corrupted or unreadable log is an older log, and the rows of a
+//! corrupted segment are missing rows; reconciliation repairs both.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use super::state::{CopyState, Role};
 /// Fills the empty `state` from the files of `home`. Blocking.
 pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) -> Result<()> {
     let name = get_log_name(home);
-    let content = disk.read_file(&name)?.unwrap_or_default();
+    let content = disk.read_recoverable_file(&name)?.unwrap_or_default();
     let (records, is_intact) = decode_records(&name, &content)?;
     if !is_intact {
         tracing::warn!(file = name, "discarding a torn or corrupted end of the log");

@@ -28,11 +28,15 @@ pub(crate) async fn run_scrubber(copy: Arc<LocalCopy>) {
                     continue;
                 }
                 segment.mark_corrupted();
-                let tables: Vec<_> = copy.read_state().fragment.tables.keys().copied().collect();
-                discard_corrupted_segments(&copy, &tables);
+                discard_all_corrupted_segments(&copy);
             }
         }
     }
+}
+
+pub(crate) fn discard_all_corrupted_segments(copy: &LocalCopy) {
+    let tables: Vec<_> = copy.read_state().fragment.tables.keys().copied().collect();
+    discard_corrupted_segments(copy, &tables);
 }
 
 /// Turns the rows of the corrupted segments of `tables` into missing rows.

@@ -46,15 +46,19 @@ pub(crate) fn write_segment(
     home: NodeId,
     bytes: Bytes,
 ) -> Result<Segment> {
-    let segment = Segment::open(bytes)?;
+    let segment = Segment::open(bytes.clone())?;
     segment.verify()?;
     let name = get_segment_name(home, segment.id());
-    write_file(disk, &name, segment.bytes())?;
-    open_segment(&name, disk.map_file(&name)?)
+    write_file(disk, &name, &bytes)?;
+    open_segment(disk, &name)
 }
 
-fn open_segment(name: &str, content: Option<Bytes>) -> Result<Segment> {
-    Segment::open(content.ok_or_else(|| Error::corrupted(format!("{name} does not exist")))?)
+fn open_segment(disk: &dyn Disk, name: &str) -> Result<Segment> {
+    Segment::open_file(disk.map_file(name)?.ok_or_else(|| create_absence_error(name))?)
+}
+
+fn create_absence_error(name: &str) -> Error {
+    Error::corrupted(format!("{name} does not exist"))
 }
 
 fn is_unused(segment: &HeldSegment, used_ids: &BTreeSet<SegmentId>) -> bool {
@@ -78,15 +82,15 @@ impl SegmentFiles {
     /// Checks every byte of a file. Blocking.
     pub fn verify_file(&self, id: SegmentId) -> Result<()> {
         let name = get_segment_name(self.home, id);
-        // In a mapping, an unreadable sector would end the process with SIGBUS, at every start.
-        open_segment(&name, self.disk.read_file(&name)?)?.verify()
+        let content = self.disk.read_file(&name)?.ok_or_else(|| create_absence_error(&name))?;
+        Segment::open(content)?.verify()
     }
 
     /// Verifies an existing file and registers it. Blocking.
     pub fn load_segment(&self, id: SegmentId) -> Result<()> {
         let name = get_segment_name(self.home, id);
         self.verify_file(id)?;
-        self.register_segment(open_segment(&name, self.disk.map_file(&name)?)?);
+        self.register_segment(open_segment(&*self.disk, &name)?);
         Ok(())
     }
 

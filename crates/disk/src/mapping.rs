@@ -1,0 +1,131 @@
+//! A mapped file whose damage is an error instead of the end of the process.
+//!
+//! The kernel reports a truncated file or an unreadable sector with SIGBUS. The handler replaces the
+//! mapping that the thread is copying from with zeros, so that the copy ends. Nothing refers to the
+//! mapped bytes otherwise, so they cannot change between a checksum and their use.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::fs::File;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::{Ordering, compiler_fence};
+use std::{io, mem, ptr};
+
+use bytes::Bytes;
+use cutwise_types::{Error, Result};
+use memmap2::{MmapOptions, MmapRaw};
+
+use crate::FileReader;
+
+thread_local! {
+    /// The address and the length of the mapping that this thread is copying from. A fault clears it.
+    static ACTIVE_MAPPING: Cell<Option<(usize, usize)>> = const { Cell::new(None) };
+}
+
+static PREVIOUS_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
+
+/// After a read has failed, the whole file reads as zeros.
+pub(crate) struct MappedFile {
+    mapping: MmapRaw,
+    path: PathBuf,
+}
+
+impl MappedFile {
+    pub fn new(file: &File, path: &Path) -> io::Result<Self> {
+        PREVIOUS_ACTION.get_or_init(install_handler);
+        Ok(Self { mapping: MmapOptions::new().map_raw_read_only(file)?, path: path.to_owned() })
+    }
+}
+
+impl FileReader for MappedFile {
+    fn get_length(&self) -> usize {
+        self.mapping.len()
+    }
+
+    fn read_range(&self, range: Range<usize>) -> Result<Bytes> {
+        let create_error = |cause: &str| {
+            let path = self.path.display();
+            Error::corrupted(format!("cannot read bytes {range:?} of {path}: {cause}"))
+        };
+        if range.start > range.end || range.end > self.mapping.len() {
+            return Err(create_error("the file ends before them"));
+        }
+        let (start, mut content) = (self.mapping.as_ptr(), Vec::with_capacity(range.len()));
+        ACTIVE_MAPPING.set(Some((start.addr(), self.mapping.len())));
+        compiler_fence(Ordering::SeqCst);
+        // SAFETY: `range` is inside the mapping, which the handler keeps readable, and the copy
+        // initializes as many bytes of the allocation.
+        unsafe {
+            ptr::copy_nonoverlapping(start.add(range.start), content.as_mut_ptr(), range.len());
+            content.set_len(range.len());
+        }
+        compiler_fence(Ordering::SeqCst);
+        match ACTIVE_MAPPING.take() {
+            Some(_) => Ok(content.into()),
+            None => Err(create_error("the file is truncated, or a sector is unreadable")),
+        }
+    }
+}
+
+/// Returns the previous action.
+fn install_handler() -> libc::sigaction {
+    // SAFETY: zeros are a valid `sigaction`, and the handler has the signature of `SA_SIGINFO`.
+    unsafe {
+        let (mut action, mut previous): (libc::sigaction, libc::sigaction) = mem::zeroed();
+        action.sa_sigaction = handle_bus_error as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        libc::sigaction(libc::SIGBUS, &action, &mut previous);
+        previous
+    }
+}
+
+/// The faulting instruction runs again afterwards: on zeros, or under the previous action.
+extern "C" fn handle_bus_error(signal: c_int, information: *mut libc::siginfo_t, _: *mut c_void) {
+    // SAFETY: the kernel passes a valid `siginfo_t`.
+    let fault_address = unsafe { (*information).si_addr() }.addr();
+    if let Some((start, length)) = ACTIVE_MAPPING.take()
+        && (start..start + length).contains(&fault_address)
+    {
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED;
+        // SAFETY: the range is exactly a mapping that this thread borrows, and that is only copied from.
+        let address =
+            unsafe { libc::mmap(start as *mut c_void, length, libc::PROT_READ, flags, -1, 0) };
+        if address != libc::MAP_FAILED {
+            return;
+        }
+    }
+    if let Some(previous) = PREVIOUS_ACTION.get() {
+        // SAFETY: `previous` is what `sigaction` returned.
+        unsafe { libc::sigaction(signal, previous, ptr::null_mut()) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_types::SqlState;
+
+    use crate::{Disk, FileSystemDisk};
+
+    #[test]
+    fn read_of_a_truncated_file_is_an_error_on_every_thread() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileSystemDisk::open(directory.path()).unwrap();
+        let check_file = |name: &str| {
+            disk.replace_file(name, &vec![7; 1 << 20]).unwrap();
+            let reader = disk.map_file(name).unwrap().unwrap();
+            let copy = reader.read_range(900_000..900_100).unwrap();
+            let file = std::fs::File::options().write(true).open(directory.path().join(name));
+            file.unwrap().set_len(1 << 19).unwrap();
+            assert_eq!(reader.read_range(5..8).unwrap(), [7; 3][..]);
+            assert_eq!(reader.read_range(5..1 << 20).unwrap_err().state, SqlState::DATA_CORRUPTED);
+            assert_eq!(copy, [7; 100][..]);
+        };
+        std::thread::scope(|scope| {
+            for name in ["first", "second", "third"] {
+                scope.spawn(move || check_file(name));
+            }
+        });
+    }
+}
