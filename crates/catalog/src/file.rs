@@ -106,7 +106,7 @@ impl CatalogFile {
         let (disk, name) = (self.disk.clone(), self.name);
         run_blocking(move || {
             let _guard = guard;
-            disk.replace_file(name, &content)
+            disk.replace_essential_file(name, &content)
         })
         .await
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_types::{Error, Result, SqlState};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
@@ -32,6 +32,7 @@ pub struct FileSystemDisk {
     /// Holds an exclusive lock, so that two processes never share a data directory.
     directory: File,
     append_handles: Mutex<HashMap<String, Arc<File>>>,
+    reserve_lock: Mutex<()>,
 }
 
 impl FileSystemDisk {
@@ -39,7 +40,16 @@ impl FileSystemDisk {
     pub fn open(path: impl Into<PathBuf>) -> Result<Self> {
         let path = path.into();
         let directory = lock_directory(&path).map_err(convert_error("open", &path))?;
-        Ok(Self { path, directory, append_handles: Mutex::default() })
+        Ok(Self {
+            path,
+            directory,
+            append_handles: Mutex::default(),
+            reserve_lock: Mutex::default(),
+        })
+    }
+
+    fn get_reserve_path(&self) -> PathBuf {
+        self.path.join(format!("reserve{TEMPORARY_SUFFIX}"))
     }
 
     fn get_append_handle(&self, name: &str) -> io::Result<Arc<File>> {
@@ -128,8 +138,16 @@ impl Disk for FileSystemDisk {
     }
 
     fn set_reserve(&self, byte_count: u64) -> Result<()> {
-        let path = self.path.join(format!("reserve{TEMPORARY_SUFFIX}"));
+        let path = self.get_reserve_path();
         allocate_file(&path, byte_count).map_err(convert_error("allocate", &path))
+    }
+
+    fn get_reserved_bytes(&self) -> u64 {
+        fs::metadata(self.get_reserve_path()).map_or(0, |metadata| metadata.len())
+    }
+
+    fn lock_reserve(&self) -> MutexGuard<'_, ()> {
+        self.reserve_lock.lock()
     }
 }
 

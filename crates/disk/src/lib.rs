@@ -11,11 +11,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_types::{Error, Result, SqlState};
+use parking_lot::MutexGuard;
 
 pub use file_system::FileSystemDisk;
 #[cfg(any(test, feature = "testing"))]
 pub use memory::{DiskImage, MemoryDisk};
 pub use private_file::{create_file_beside, persist_file, write_private_file};
+
+/// The space that a file may take beyond its content.
+const FILE_OVERHEAD_BYTES: u64 = 16 << 10;
 
 /// A flat set of named files. Every method may block, so asynchronous code calls it through
 /// `cutwise_runtime::run_blocking`.
@@ -46,12 +50,37 @@ pub trait Disk: Send + Sync + 'static {
     }
 
     /// Opens a file for reads of parts of it, or returns `None` if it does not exist.
-    fn open_file(&self, name: &str) -> Result<Option<Box<dyn FileReader>>> {
-        Ok(self.read_file(name)?.map(|content| Box::new(content) as _))
-    }
+    fn open_file(&self, name: &str) -> Result<Option<Box<dyn FileReader>>>;
 
     /// Creates or replaces a file, atomically and durably.
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<()>;
+
+    /// Like [`replace_file`](Self::replace_file), for a file without which a full disk cannot be freed.
+    /// It may use the reserve, which is released only during the write, so that other programs cannot
+    /// take it.
+    fn replace_essential_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        let lacks_space = |result: &Result<()>| {
+            result.as_ref().is_err_and(|error| error.state == SqlState::DISK_FULL)
+        };
+        let mut result = self.replace_file(name, content);
+        if !lacks_space(&result) {
+            return result;
+        }
+        let _guard = self.lock_reserve();
+        let held_bytes = self.get_reserved_bytes();
+        let spare_bytes = held_bytes.saturating_sub(content.len() as u64 + FILE_OVERHEAD_BYTES);
+        for kept_bytes in [spare_bytes, 0] {
+            if lacks_space(&result) && self.set_reserve(kept_bytes).is_ok() {
+                result = self.replace_file(name, content);
+            }
+        }
+        let free_bytes =
+            self.get_available_bytes().unwrap_or(0).saturating_add(self.get_reserved_bytes());
+        // A quota does not show in the free space.
+        let _ =
+            self.set_reserve(held_bytes.min(free_bytes)).or_else(|_| self.set_reserve(spare_bytes));
+        result
+    }
 
     /// Like [`replace_file`](Self::replace_file), but the file is durable only after the next call
     /// of that method. This saves one sync.
@@ -96,6 +125,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Withholds `byte_count` bytes from all writers, other programs included, in place of the
     /// earlier reserve. After an error the reserve is unchanged.
     fn set_reserve(&self, byte_count: u64) -> Result<()>;
+
+    fn get_reserved_bytes(&self) -> u64;
+
+    /// Excludes other changes of the reserve by callers that take this lock.
+    fn lock_reserve(&self) -> MutexGuard<'_, ()>;
 }
 
 /// The content of a file, which stays readable after the file is replaced or removed.
@@ -140,6 +174,7 @@ mod tests {
         assert_eq!(disk.read_file("log").unwrap().unwrap(), "xy");
 
         disk.set_reserve(1 << 16).unwrap();
+        assert_eq!(disk.get_reserved_bytes(), 1 << 16);
         assert!(disk.get_available_bytes().unwrap() > 1 << 20);
         let content = vec![7; 1 << 20];
         disk.stage_file("data", &content).unwrap();

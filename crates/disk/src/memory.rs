@@ -1,16 +1,20 @@
 //! A [`Disk`] in memory, with fault injection.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use cutwise_types::{Error, Result, SqlState};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
-use crate::Disk;
+use crate::{Disk, FileReader};
 
 #[derive(Default)]
 pub struct MemoryDisk {
     state: Mutex<State>,
+    reserve_lock: Mutex<()>,
 }
 
 /// A copy of all files of a [`MemoryDisk`]. The default image is an empty disk.
@@ -36,7 +40,13 @@ struct MemoryFile {
     /// The offset of the bytes whose sync failed. As on Linux, they stay readable, a later sync
     /// succeeds without writing them, and a power loss discards them.
     failed_offset: Option<usize>,
-    has_unreadable_sector: bool,
+    /// Shared with the readers and the images of the file.
+    has_unreadable_sector: Arc<AtomicBool>,
+}
+
+struct MemoryReader {
+    content: Bytes,
+    has_unreadable_sector: Arc<AtomicBool>,
 }
 
 impl MemoryDisk {
@@ -69,10 +79,10 @@ impl MemoryDisk {
         }
     }
 
-    /// Makes reads of the file fail until it is replaced. Ignores a missing file.
+    /// Makes reads of the file fail until it is replaced, also those of open readers. Ignores a missing file.
     pub fn damage_sector(&self, name: &str) {
         if let Some(file) = self.state.lock().image.files.get_mut(name) {
-            file.has_unreadable_sector = true;
+            file.has_unreadable_sector.store(true, Ordering::Relaxed);
         }
     }
 
@@ -140,17 +150,34 @@ impl State {
     }
 }
 
+impl FileReader for MemoryReader {
+    fn get_length(&self) -> usize {
+        self.content.len()
+    }
+
+    fn read_range(&self, range: Range<usize>) -> Result<Bytes> {
+        if self.has_unreadable_sector.load(Ordering::Relaxed) {
+            return Err(Error::corrupted(format!("cannot read bytes {range:?}: I/O error")));
+        }
+        self.content.read_range(range)
+    }
+}
+
 impl Disk for MemoryDisk {
     fn read_file(&self, name: &str) -> Result<Option<Bytes>> {
+        self.open_file(name)?.map(|reader| reader.read_all()).transpose()
+    }
+
+    fn open_file(&self, name: &str) -> Result<Option<Box<dyn FileReader>>> {
         let state = self.state.lock();
         if state.failing_read_name.as_deref() == Some(name) {
             return Err(Error::new(SqlState::IO_ERROR, format!("cannot read {name}")));
         }
-        let file = state.image.files.get(name);
-        if file.is_some_and(|file| file.has_unreadable_sector) {
-            return Err(Error::corrupted(format!("cannot read {name}: I/O error")));
-        }
-        Ok(file.map(|file| file.content.clone().into()))
+        Ok(state.image.files.get(name).map(|file| {
+            let has_unreadable_sector = file.has_unreadable_sector.clone();
+            Box::new(MemoryReader { content: file.content.clone().into(), has_unreadable_sector })
+                as _
+        }))
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<()> {
@@ -205,6 +232,14 @@ impl Disk for MemoryDisk {
         }
         state.reserved_bytes = byte_count;
         Ok(())
+    }
+
+    fn get_reserved_bytes(&self) -> u64 {
+        self.state.lock().reserved_bytes
+    }
+
+    fn lock_reserve(&self) -> MutexGuard<'_, ()> {
+        self.reserve_lock.lock()
     }
 }
 

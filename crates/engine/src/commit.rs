@@ -16,6 +16,9 @@ use crate::redefinitions::keeps_names;
 
 /// More rows replicate outside the log, where they do not delay small writes.
 const MAX_LOGGED_BYTES: usize = 64 << 10;
+/// Above this sum over all tables, only those with at most [`MAX_SMALL_WRITE_BYTES`] stay in the log.
+const MAX_ENTRY_ROW_BYTES: usize = 256 << 10;
+const MAX_SMALL_WRITE_BYTES: usize = 4 << 10;
 pub const MAX_QUOTED_CHARACTERS: usize = 200;
 
 /// How far a commit got, which determines what its error means.
@@ -90,21 +93,38 @@ impl Session {
         if !schemas.is_empty() {
             self.wait_for_own_tables(&Vec::from_iter(keyed_schemas.map(|schema| schema.id))).await;
         }
-        let mut staged_writes = Vec::new();
+        let (mut staged_writes, mut logged_bytes) = (Vec::new(), 0);
         for schema in &schemas {
             let schema = find_committed_table(&self.get_catalog(), schema)?;
-            if self.transaction.writes.tables[&schema.id].inserted_bytes > MAX_LOGGED_BYTES {
+            let byte_count = self.transaction.writes.tables[&schema.id].count_encoded_bytes();
+            let is_entry_full = byte_count > MAX_SMALL_WRITE_BYTES
+                && logged_bytes > 0
+                && logged_bytes + byte_count > MAX_ENTRY_ROW_BYTES;
+            if byte_count > MAX_LOGGED_BYTES || is_entry_full {
                 self.spill_rows(&schema).await?;
             }
             let bulk_rows = match self.transaction.bulk_loads.remove(&schema.id) {
-                Some(load) => Some(load.finish().await?),
+                Some(mut load) => {
+                    if is_entry_full {
+                        load.encode_rows().await?;
+                    }
+                    Some(load.finish().await?)
+                }
                 None => None,
             };
+            if !bulk_rows.as_ref().is_some_and(StagedRows::has_segments) {
+                logged_bytes += byte_count;
+            }
             let writes = self.get_table_writes(&schema);
             let (rows, row_ids) = (writes.take_inserted_rows()?, writes.get_deleted_rows().clone());
             self.node.executor.register_rows(schema.id, &rows);
             let deletion = self.node.store.stage_deletion(row_ids).await?;
             staged_writes.push(StagedWrite { schema, deletion, bulk_rows, rows });
+        }
+        // The upload of the only table's rows has just ended, unless its deletion followed.
+        if staged_writes.len() > 1 || staged_writes.iter().any(|write| write.deletion.is_large()) {
+            let loads = Vec::from_iter(staged_writes.iter().flat_map(|write| &write.bulk_rows));
+            self.node.store.gather_staged_rows(&loads).await?;
         }
         Ok(staged_writes)
     }
@@ -220,7 +240,7 @@ impl Session {
                 return error
                     .add_context(format_args!("cannot write to {}", table_names.join(", ")));
             }
-            (false, false) => return error,
+            (false, false) => return convert_damage_error(error),
         };
         let statement = truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS);
         Error::new(
@@ -233,6 +253,15 @@ impl Session {
 /// A primary key is unique only within a home, so another one would store a repeated row again.
 pub fn describe_unknown_outcome(home_name: &str) -> String {
     format!("has an unknown outcome, and may be repeated only on the same home, node {home_name}")
+}
+
+/// The store fetches a damaged segment again once a read has found it, so a repeated write succeeds.
+pub(crate) fn convert_damage_error(error: Error) -> Error {
+    if error.state != SqlState::DATA_CORRUPTED {
+        return error;
+    }
+    Error { state: SqlState::SERIALIZATION_FAILURE, ..error }
+        .add_context("the write read a damaged block, which is being fetched from a replica")
 }
 
 /// Returns the definition in `catalog` of a table that the transaction wrote to.

@@ -43,10 +43,11 @@ impl Session {
             Statement::Access(statement) => Some(statement.clone()),
             _ => None,
         };
+        let keeps_period = matches!(statement, Statement::SetRetention { has_period: false, .. });
         let user = self.get_user();
         let (change, tag) =
             run_compute(move || build_catalog_change(statement, &user, salt_seed)).await?;
-        let confirmation = build_retention_confirmation(&change);
+        let confirmation = build_retention_confirmation(&change).filter(|_| !keeps_period);
         let changes = match change {
             CatalogChange::Batch(changes) => changes,
             change => vec![change],
@@ -186,7 +187,7 @@ pub fn build_catalog_change(
         Statement::ReplaceTable { old, new } => {
             (CatalogChange::ReplaceTable { old, new }, "ALTER TABLE")
         }
-        Statement::SetRetention { table, retention } => (
+        Statement::SetRetention { table, retention, .. } => (
             CatalogChange::SetRetention { table_name: table.name.clone(), retention },
             "ALTER TABLE",
         ),

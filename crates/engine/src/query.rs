@@ -173,6 +173,9 @@ impl Session {
         let tables: Vec<_> =
             tables.iter().copied().filter(|&table| table < FIRST_PROVISIONAL_TABLE_ID).collect();
         self.wait_for_table_locks(&tables).await?;
+        if self.transaction.retry_locks.is_some() {
+            self.wait_for_own_tables(&tables).await;
+        }
         let mut snapshots = BTreeMap::new();
         if let Some(locks) = &mut self.transaction.retry_locks {
             locks.read_tables.extend(&tables);

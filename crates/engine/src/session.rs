@@ -16,6 +16,7 @@ use crate::activity::{ActivityFilter, SessionEntry};
 use crate::authorization::build_role_settings;
 use crate::cluster_change::ClusterChangeProgress;
 use crate::command::{Command, parse_request};
+use crate::commit::convert_damage_error;
 use crate::cursors::Cursor;
 use crate::login::Login;
 use crate::prepared::PreparedStatements;
@@ -272,7 +273,10 @@ impl Session {
     ) -> Result<Outcome> {
         let interruption = self.wait_for_interruption();
         let execution = self.bind_and_execute(command, parameters, is_retry);
-        let mut outcome = run_until_interrupted(interruption, Box::pin(execution)).await?;
+        let mut outcome = match run_until_interrupted(interruption, Box::pin(execution)).await {
+            Err(error) => return Err(self.confirm_failed_retry(error).await),
+            Ok(outcome) => outcome,
+        };
         if let Outcome::Complete(StatementResult { rows: Some(rows), .. }) = &mut outcome {
             rows.time_zone = self.get_time_zone();
             check_local_times(&rows.batch, &rows.columns, &rows.time_zone)?;
@@ -281,6 +285,17 @@ impl Session {
             self.attempt_implicit_commit().await?;
         }
         Ok(outcome)
+    }
+
+    /// A retry reads unconfirmed rows. An error that their values may have caused waits for them.
+    async fn confirm_failed_retry(&mut self, error: Error) -> Error {
+        let locks = self.transaction.retry_locks.take();
+        // The classes of cardinality violations, data exceptions and constraint violations.
+        let depends_on_rows = matches!(error.state.0, [b'2', b'1'..=b'3', ..]);
+        if locks.is_none_or(|locks| locks.read_tables.is_empty()) || !depends_on_rows {
+            return error;
+        }
+        self.node.wait_for_pending_writes().await.err().unwrap_or(error)
     }
 
     async fn bind_and_execute(
@@ -401,7 +416,8 @@ impl Session {
             Statement::Unlisten => StatementResult::from_tag("UNLISTEN"),
             Statement::DiscardAll => self.discard_state()?,
             write => {
-                return match self.execute_write(write, is_retry).await {
+                return match self.execute_write(write, is_retry).await.map_err(convert_damage_error)
+                {
                     Err(error) => Err(self.confirm_retry_error(error).await),
                     outcome => outcome,
                 };

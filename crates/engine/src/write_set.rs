@@ -129,6 +129,15 @@ impl TableWrites {
         }
     }
 
+    /// Bounds the size of the inserted rows in a log entry, whatever dictionaries they share.
+    pub fn count_encoded_bytes(&self) -> usize {
+        let count_bytes = |part: &Part| match &part.rows {
+            PartRows::Memory(batch) => batch.count_referenced_bytes(),
+            PartRows::Segment(segment) => segment.count_bytes(),
+        };
+        self.inserted.parts.iter().map(count_bytes).sum()
+    }
+
     pub fn delete_rows(&mut self, row_ids: impl IntoIterator<Item = u64>) {
         Arc::make_mut(&mut self.deleted_row_ids).extend(row_ids);
     }

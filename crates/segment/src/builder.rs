@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cutwise_types::{Batch, DataType, Result};
 
 use crate::fragment_dictionary::FragmentDictionary;
-use crate::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, Zone};
+use crate::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentEncoder, Zone};
 
 /// Rows are clustered within windows of this many compressed bytes.
 const MAX_RUN_BYTES: usize = 384 << 20;
@@ -80,14 +80,26 @@ impl SegmentBuilder {
 
     /// Removes up to `row_count` of the earliest pending rows and encodes them.
     fn encode_earliest_rows(&mut self, row_count: usize) -> Bytes {
-        let mut rows = Batch::concatenate(self.column_count, &std::mem::take(&mut self.pending));
-        (self.pending_row_count, self.pending_bytes) = (0, 0);
-        if let Some(time_column) = self.time_column {
-            rows = sort_by_time(rows, time_column);
+        let mut pending = std::mem::take(&mut self.pending);
+        pending.retain(|batch| !batch.is_empty());
+        let total_count = std::mem::take(&mut self.pending_row_count);
+        let row_count = row_count.min(total_count);
+        let order =
+            self.time_column.and_then(|index| find_time_order(&join_column(&pending, index)));
+        self.dictionaries.resize_with(self.column_count, FragmentDictionary::default);
+        let (mut encoder, mut later_columns) = (SegmentEncoder::new(row_count), Vec::new());
+        // Only one column is copied at a time.
+        for (index, dictionary) in self.dictionaries.iter_mut().enumerate() {
+            let mut rows = join_column(&pending, index);
+            if let Some(order) = &order {
+                rows = rows.take(order);
+            }
+            later_columns.append(&mut rows.slice(row_count..total_count).columns);
+            encoder.add_fragment_column(&rows.slice(0..row_count).columns[0], dictionary);
         }
-        let row_count = row_count.min(rows.row_count);
-        self.add_pending(rows.slice(row_count..rows.row_count));
-        Segment::encode_in_fragment(&rows.slice(0..row_count), &mut self.dictionaries)
+        self.pending_bytes = 0;
+        self.add_pending(Batch::new(later_columns, total_count - row_count));
+        encoder.finish()
     }
 
     fn merge_runs(&mut self) -> Result<Vec<Bytes>> {
@@ -130,15 +142,23 @@ impl SegmentBuilder {
     }
 }
 
-/// NULL sorts last.
-fn sort_by_time(rows: Batch, time_column: usize) -> Batch {
-    let times = rows.columns[time_column].iter().map(|time| time.as_integer().unwrap_or(i64::MAX));
+/// Returns the column `index` of all `batches` as one batch.
+fn join_column(batches: &[Batch], index: usize) -> Batch {
+    Batch::concatenate(
+        1,
+        &Vec::from_iter(batches.iter().map(|batch| batch.select_columns(&[index]))),
+    )
+}
+
+/// Returns the row indexes in the order of `times`, or `None` if they have it. NULL sorts last.
+fn find_time_order(times: &Batch) -> Option<Vec<u32>> {
+    let times = times.columns[0].iter().map(|time| time.as_integer().unwrap_or(i64::MAX));
     let mut keys: Vec<(i64, u32)> = times.zip(0..).collect();
     if keys.is_sorted() {
-        return rows;
+        return None;
     }
     keys.sort_by_key(|key| key.0);
-    rows.take(&keys.iter().map(|key| key.1).collect::<Vec<_>>())
+    Some(keys.iter().map(|key| key.1).collect())
 }
 
 fn get_time_range(zone: Option<&Zone>) -> (i64, i64) {

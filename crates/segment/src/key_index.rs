@@ -140,8 +140,9 @@ impl KeyIndex {
         let directory = self.file.read_range(first_offset..get_offset(page_index + 1))?;
         let words = directory.as_chunks().0;
         let read_word = |index: usize| u32::from_le_bytes(words[index]);
-        let get_end =
-            |word_index| get_offset(1 << self.page_bits) + read_word(word_index) as usize * ENTRY_BYTES;
+        let get_end = |word_index| {
+            get_offset(1 << self.page_bits) + read_word(word_index) as usize * ENTRY_BYTES
+        };
         let start = if page_index == 0 { get_offset(1 << self.page_bits) } else { get_end(0) };
         let page = self.file.read_range(start..get_end(words.len() - 2))?;
         if compute_checksum(self.checksum_seed, page_index, &page) != read_word(words.len() - 1) {

@@ -1,7 +1,7 @@
 //! The footer of a segment, which locates and describes every block.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -19,6 +19,8 @@ pub(crate) struct Footer {
     /// Set when an extent does not match its checksum.
     #[serde(skip)]
     pub is_corrupted: AtomicBool,
+    #[serde(skip)]
+    pub decoded_bytes: AtomicUsize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,28 +6,26 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cutwise_disk::FileReader;
-use cutwise_encoding::{decode_integer_set, encode_integer_set};
+use cutwise_encoding::decode_integer_set;
 use cutwise_types::{Batch, Column, Error, Result, SqlState};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::column_writer::write_column;
-use crate::fragment_dictionary::FragmentDictionary;
 use crate::index_set::IndexSet;
 use crate::layout::{ColumnLayout, Footer};
-use crate::{ColumnReader, DistinctSketch, ScanDictionary, Zone};
+use crate::{ColumnReader, DistinctSketch, ScanDictionary, SegmentEncoder, Zone};
 
 /// The rows of a block, which is the unit of decoding and of zone-map pruning.
 pub const BLOCK_ROW_COUNT: usize = 4096;
 /// The rows of a full segment. Compaction aims for this size.
 pub const SEGMENT_ROW_COUNT: usize = 1 << 20;
 
-const MAGIC: &[u8; 4] = b"CWSG";
+pub(crate) const MAGIC: &[u8; 4] = b"CWSG";
 const HEADER_BYTES: usize = MAGIC.len() + 1;
-const FORMAT_VERSION: u8 = 1;
+pub(crate) const FORMAT_VERSION: u8 = 1;
 /// The version of a segment whose footer ends with the offsets of its row ids.
-const SPARSE_FORMAT_VERSION: u8 = 2;
+pub(crate) const SPARSE_FORMAT_VERSION: u8 = 2;
 /// The footer's length (4 bytes), the content hash (16) and a CRC-32 of the footer and both (4).
 const TRAILER_BYTES: usize = 24;
 const HASH_OFFSET_FROM_END: usize = 20;
@@ -55,51 +53,12 @@ pub struct Segment {
 impl Segment {
     /// Encodes a batch of at most `u32::MAX` rows.
     pub fn encode(batch: &Batch) -> Bytes {
-        Self::encode_in_fragment(batch, &mut Vec::new())
-    }
-
-    /// As [`Self::encode`]. `dictionaries` has the state of each column after the earlier segments.
-    pub(crate) fn encode_in_fragment(
-        batch: &Batch,
-        dictionaries: &mut Vec<FragmentDictionary>,
-    ) -> Bytes {
-        Self::encode_version(batch, dictionaries, FORMAT_VERSION, &[])
+        SegmentEncoder::new(batch.row_count).encode_batch(batch)
     }
 
     /// As [`Self::encode`], for rows with the ascending `row_ids`, which span under 2^32 ids.
     pub fn encode_with_row_ids(batch: &Batch, row_ids: &[u64]) -> Bytes {
-        let offsets = Vec::from_iter(row_ids.iter().map(|row_id| (row_id - row_ids[0]) as i64));
-        if offsets.last().is_none_or(|&last| last as usize + 1 == batch.row_count) {
-            return Self::encode(batch);
-        }
-        Self::encode_version(
-            batch,
-            &mut Vec::new(),
-            SPARSE_FORMAT_VERSION,
-            &encode_integer_set(&offsets),
-        )
-    }
-
-    fn encode_version(
-        batch: &Batch,
-        dictionaries: &mut Vec<FragmentDictionary>,
-        version: u8,
-        footer_suffix: &[u8],
-    ) -> Bytes {
-        let row_count = u32::try_from(batch.row_count).expect("a segment has under 2^32 rows");
-        let mut output = [MAGIC.as_slice(), &[version]].concat();
-        dictionaries.resize_with(batch.columns.len(), FragmentDictionary::default);
-        let columns = batch.columns.iter().zip(dictionaries);
-        let columns =
-            columns.map(|(column, dictionary)| write_column(column, dictionary, &mut output));
-        let footer = Footer { row_count, columns: columns.collect(), is_corrupted: false.into() };
-        let footer_start = output.len();
-        output.extend(postcard::to_stdvec(&footer).expect("a footer has known lengths"));
-        output.extend(footer_suffix);
-        output.extend(((output.len() - footer_start) as u32).to_le_bytes());
-        output.extend(xxh3_128(&output).to_le_bytes());
-        output.extend(crc32fast::hash(&output[footer_start..]).to_le_bytes());
-        output.into_boxed_slice().into()
+        SegmentEncoder::with_row_ids(row_ids).encode_batch(batch)
     }
 
     /// Reads and verifies only the footer. Each block is verified whenever it is read.
@@ -147,6 +106,15 @@ impl Segment {
 
     pub fn mark_corrupted(&self) {
         self.footer.is_corrupted.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns the largest size of a decoded column that was recorded for this segment or a clone.
+    pub fn get_decoded_bytes(&self) -> usize {
+        self.footer.decoded_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn record_decoded_bytes(&self, byte_count: usize) {
+        self.footer.decoded_bytes.fetch_max(byte_count, Ordering::Relaxed);
     }
 
     pub fn id(&self) -> SegmentId {

@@ -67,6 +67,8 @@ pub enum Statement {
     SetRetention {
         table: Arc<TableSchema>,
         retention: Option<Retention>,
+        /// False if the period is the stored one, which an earlier release may have read without a unit.
+        has_period: bool,
     },
     /// `sql` is a query with the view's column names. It reads the relations in `dependencies`.
     CreateView {

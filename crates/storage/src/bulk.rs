@@ -26,6 +26,7 @@ use crate::local::segment_files::HeldSegment;
 use crate::pin::create_snapshot;
 use crate::protocol::Request;
 use crate::replica::handlers::STAGE_REPLY_INTERVAL;
+use crate::space::check_own_space;
 
 /// Rows that take more memory than this do not travel in the log.
 pub(crate) const MAX_INLINE_BYTES: usize = 128 << 10;
@@ -90,11 +91,19 @@ impl BulkLoad {
         if batch.is_empty() {
             return Ok(());
         }
-        self.added_bytes += batch.estimate_bytes();
+        if self.builder.is_none() {
+            self.added_bytes += batch.count_referenced_bytes();
+        }
         self.rows.batches.push(batch);
-        if self.added_bytes <= MAX_INLINE_BYTES {
+        if self.builder.is_none() && self.added_bytes <= MAX_INLINE_BYTES {
             return Ok(());
         }
+        self.encode_rows().await
+    }
+
+    /// Keeps the rows out of the log, however few they are. After an error or a cancellation, the load
+    /// must be dropped.
+    pub async fn encode_rows(&mut self) -> Result<()> {
         let mut builder = self.builder.take().unwrap_or_else(|| create_builder(&self.rows.schema));
         let batches = std::mem::take(&mut self.rows.batches);
         let (builder, segments) = run_compute(move || {
@@ -115,13 +124,14 @@ impl BulkLoad {
         if let Some(builder) = self.builder.take() {
             self.store_segments(run_compute(|| builder.finish()).await?).await?;
             self.check_primary_key().await?;
-            self.upload_segments().await?;
+            upload_segments(&self.context, &[&self.rows]).await?;
         }
         Ok(self.rows)
     }
 
     async fn store_segments(&mut self, segments: Vec<Bytes>) -> Result<()> {
         for bytes in segments {
+            check_own_space(&self.context)?;
             let segment = self.rows.copy.segments.store_segment(bytes).await?;
             if segment.has_unordered_keys(&self.rows.schema.primary_key) {
                 self.rows.copy.segments.build_index(&segment, &self.rows.schema.primary_key).await;
@@ -154,12 +164,6 @@ impl BulkLoad {
         .await?;
         Ok(())
     }
-
-    async fn upload_segments(&self) -> Result<()> {
-        let ids: Vec<_> = self.rows.segments.iter().map(|segment| segment.id()).collect();
-        let upload = |candidate| stage_segments(&self.context, candidate, &ids);
-        upload_to_any_candidate(&self.context, &self.rows.copy, upload).await
-    }
 }
 
 /// The ids of rows to delete. If they are too many for an entry, a candidate has downloaded them.
@@ -170,6 +174,11 @@ pub struct StagedDeletion {
 }
 
 impl StagedDeletion {
+    /// Whether the ids travel outside the log.
+    pub fn is_large(&self) -> bool {
+        self.reference.is_some()
+    }
+
     pub(crate) async fn create(
         context: &Context,
         copy: &LocalCopy,
@@ -214,32 +223,41 @@ async fn upload_to_any_candidate<F: Future<Output = Result<()>> + Send>(
     result
 }
 
-/// Returns when `candidate` has downloaded the segments from this node.
-pub(crate) async fn stage_segments(
+/// Returns when one candidate has all segments of `loads`.
+pub(crate) async fn upload_segments(context: &Context, loads: &[&StagedRows]) -> Result<()> {
+    let segments = loads.iter().flat_map(|rows| &rows.segments);
+    let ids = &Vec::from_iter(segments.map(|segment| segment.id()));
+    let upload = |candidate| async move {
+        for &id in ids {
+            while !request_staging(context, candidate, id).await? {}
+        }
+        Ok(())
+    };
+    match loads.first().filter(|_| !ids.is_empty()) {
+        Some(rows) => upload_to_any_candidate(context, &rows.copy, upload).await,
+        None => Ok(()),
+    }
+}
+
+/// Has `candidate` download a segment from this node, and returns whether it has finished.
+pub(crate) async fn request_staging(
     context: &Context,
     candidate: NodeId,
-    ids: &[SegmentId],
-) -> Result<()> {
+    id: SegmentId,
+) -> Result<bool> {
     let timeout = STAGE_REPLY_INTERVAL + CALL_TIMEOUT;
-    for &id in ids {
-        let request_stage = || {
-            context.call_peer::<bool>(
-                candidate,
-                context.node,
-                Request::Stage { id },
-                Class::Write,
-                timeout,
-            )
-        };
-        while !request_stage().await? {}
-    }
-    Ok(())
+    context.call_peer(candidate, context.node, Request::Stage { id }, Class::Write, timeout).await
 }
 
 impl StagedRows {
     /// Replaces the provisional id of a new table with its final one.
     pub fn set_table_id(&mut self, id: cutwise_types::TableId) {
         Arc::make_mut(&mut self.schema).id = id;
+    }
+
+    /// Whether the rows travel outside the log.
+    pub fn has_segments(&self) -> bool {
+        !self.segments.is_empty()
     }
 
     pub fn count_rows(&self) -> u64 {

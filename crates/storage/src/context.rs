@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub mesh: Mesh,
     pub disk: Arc<dyn Disk>,
     pub space: DiskSpace,
+    /// Held during a merge of segments, so that the copies do not all decode theirs at once.
+    pub merge_lock: tokio::sync::Mutex<()>,
     pub shutdown: CancellationToken,
     pub start_time: Instant,
     /// Differs between the processes of a node.
@@ -63,6 +65,7 @@ impl Context {
             mesh,
             disk,
             space: DiskSpace::default(),
+            merge_lock: Default::default(),
             shutdown,
             start_time: Instant::now(),
             nonce,

@@ -53,9 +53,12 @@ impl DivergedCopy {
     /// The log comes last, so the rows are saved whole or not at all. Blocking.
     fn write_files(self, disk: &dyn Disk, rows: &Fragment) -> Result<()> {
         for segment in rows.tables.values().flat_map(|table| table.list_segments()) {
-            disk.replace_file(&self.get_segment_name(segment.id()), &segment.read_bytes()?)?;
+            disk.replace_essential_file(
+                &self.get_segment_name(segment.id()),
+                &segment.read_bytes()?,
+            )?;
         }
-        disk.replace_file(&self.get_log_name(), &encode_checkpoint(rows))
+        disk.replace_essential_file(&self.get_log_name(), &encode_checkpoint(rows))
     }
 
     /// Blocking.

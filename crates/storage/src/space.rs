@@ -1,22 +1,22 @@
 //! Keeps the space that it takes to free a full disk.
 //!
 //! A deletion frees its segments only after a log entry, a checkpoint and possibly the rewrite of a
-//! segment. So the node holds a reserve. When the disk fills, it releases the reserve and stores no
-//! new rows until it can take the reserve again.
+//! segment. So the node holds a reserve. When the disk fills, only those writes use the reserve, and
+//! the node stores no new rows until it has the whole reserve again.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cutwise_disk::Disk;
 use cutwise_runtime::run_blocking;
-use cutwise_segment::PartRows;
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::Store;
 use crate::context::Context;
-use crate::fragment::table::count_stored_bytes;
+use crate::fragment::Fragment;
+use crate::fragment::image::{count_bitmap_bytes, estimate_image_bytes};
 use crate::local::LocalCopy;
 use crate::local::log_writer::list_used_segments;
 use crate::replica::solicit_probe;
@@ -32,20 +32,23 @@ const FULL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct DiskSpace {
     /// While the disk is full, the bytes that a new segment may take beside a checkpoint.
     remainder: watch::Sender<Option<u64>>,
+    /// The same, whether or not the disk is full. It includes the reserve.
+    spare_bytes: AtomicU64,
     failed_write: Notify,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Reserve {
-    byte_count: u64,
     /// The part for the rewrite of a segment. Once taken, it shrinks only with the segments.
     rewrite_bytes: u64,
-    is_released: bool,
+    is_full: bool,
 }
 
 #[derive(Clone, Copy)]
 struct ReserveSizes {
     checkpoint_bytes: u64,
+    /// The ids that the deletion of all rows would log beside the checkpoint.
+    deletion_bytes: u64,
     /// Half of the largest segment. The reserve does without this part if there is no room for it.
     rewrite_bytes: u64,
 }
@@ -60,11 +63,31 @@ impl DiskSpace {
         self.get_remainder().is_some()
     }
 
-    /// Releases the reserve after a write has failed for lack of space.
-    pub async fn release_reserve(&self) {
-        self.failed_write.notify_one();
-        let _ = timeout(POLL_INTERVAL, self.remainder.subscribe().wait_for(Option::is_some)).await;
+    /// Whether a segment that replaces a larger one may take `byte_count` bytes of the reserve.
+    pub fn admits_rewrite(&self, byte_count: usize) -> bool {
+        (byte_count as u64).saturating_sub(MIN_AVAILABLE_BYTES)
+            <= self.spare_bytes.load(Ordering::Relaxed)
     }
+
+    /// Marks the disk as full after a write has failed for lack of space.
+    pub fn report_failed_write(&self) {
+        self.failed_write.notify_one();
+    }
+}
+
+/// Returns by how many bytes the log of `copy` can grow, with the reserve, and still be replaced.
+pub(crate) async fn measure_log_space(context: &Context, copy: &LocalCopy) -> u64 {
+    let (disk, fragment) = (context.disk.clone(), copy.read_state().fragment.clone());
+    run_blocking(move || {
+        let _guard = disk.lock_reserve();
+        measure_free_bytes(&*disk).saturating_sub(estimate_image_bytes(&fragment) as u64)
+    })
+    .await
+}
+
+/// Includes the reserve. Without a measurement, only a failed write or allocation shows a full disk.
+fn measure_free_bytes(disk: &dyn Disk) -> u64 {
+    disk.get_available_bytes().unwrap_or(u64::MAX).saturating_add(disk.get_reserved_bytes())
 }
 
 pub(crate) fn create_full_disk_error(
@@ -92,13 +115,18 @@ pub(crate) async fn manage_space(store: Store) {
     loop {
         let copies = store.list_local_copies();
         copies.iter().for_each(|copy| request_segment_removal(copy));
-        let (disk, sizes) = (context.disk.clone(), ReserveSizes::from_copies(&copies));
-        let remainder;
-        (reserve, remainder) = run_blocking(move || {
-            let remainder = reserve.adjust_size(&*disk, sizes, has_write_failed);
-            (reserve, remainder)
+        let fragments =
+            Vec::from_iter(copies.iter().map(|copy| copy.read_state().fragment.clone()));
+        let disk = context.disk.clone();
+        let spare_bytes;
+        (reserve, spare_bytes) = run_blocking(move || {
+            let sizes = ReserveSizes::from_fragments(&fragments);
+            let spare_bytes = reserve.adjust_size(&*disk, sizes, has_write_failed);
+            (reserve, spare_bytes)
         })
         .await;
+        context.space.spare_bytes.store(spare_bytes, Ordering::Relaxed);
+        let remainder = reserve.is_full.then_some(spare_bytes);
         let previous = context.space.remainder.send_replace(remainder);
         if previous != remainder {
             copies.iter().for_each(|copy| copy.notify_waiters());
@@ -112,7 +140,7 @@ pub(crate) async fn manage_space(store: Store) {
             (Some(_), None) => tracing::info!("the disk has free space again"),
             _ => {}
         }
-        let interval = if reserve.is_released { FULL_POLL_INTERVAL } else { POLL_INTERVAL };
+        let interval = if reserve.is_full { FULL_POLL_INTERVAL } else { POLL_INTERVAL };
         has_write_failed = timeout(interval, context.space.failed_write.notified()).await.is_ok();
     }
 }
@@ -126,60 +154,46 @@ fn request_segment_removal(copy: &LocalCopy) {
 }
 
 impl ReserveSizes {
-    fn from_copies(copies: &[Arc<LocalCopy>]) -> Self {
-        let (mut max_checkpoint_bytes, mut max_segment_bytes) = (0, 0);
-        for copy in copies {
-            let (fragment, mut checkpoint_bytes) = (copy.read_state().fragment.clone(), 0);
-            for stored in fragment.tables.values().flat_map(|table| &table.parts) {
-                let byte_count = count_stored_bytes(&stored.part);
-                match stored.part.rows {
-                    PartRows::Memory(_) => checkpoint_bytes += byte_count,
-                    PartRows::Segment(_) => max_segment_bytes = byte_count.max(max_segment_bytes),
-                }
-                checkpoint_bytes +=
-                    stored.part.deleted.as_ref().map_or(0, |rows| rows.serialized_size());
-            }
-            max_checkpoint_bytes = checkpoint_bytes.max(max_checkpoint_bytes);
-        }
+    fn from_fragments(fragments: &[Fragment]) -> Self {
+        let tables = || fragments.iter().flat_map(|fragment| fragment.tables.values());
+        let segment_sizes =
+            tables().flat_map(|table| table.list_segments()).map(|segment| segment.count_bytes());
         // Rounding keeps the reserve from being resized at every poll.
-        let round_up =
-            |byte_count: usize| (byte_count as u64).next_multiple_of(MIN_AVAILABLE_BYTES);
+        let round_up = |byte_count: Option<usize>| {
+            (byte_count.unwrap_or(0) as u64).next_multiple_of(MIN_AVAILABLE_BYTES)
+        };
         Self {
-            checkpoint_bytes: round_up(max_checkpoint_bytes),
-            rewrite_bytes: round_up(max_segment_bytes / 2),
+            checkpoint_bytes: round_up(fragments.iter().map(estimate_image_bytes).max()),
+            deletion_bytes: tables().map(|table| count_bitmap_bytes(table)).max().unwrap_or(0)
+                as u64
+                / MIN_AVAILABLE_BYTES
+                * MIN_AVAILABLE_BYTES,
+            rewrite_bytes: round_up(segment_sizes.max().map(|byte_count| byte_count / 2)),
         }
     }
 }
 
 impl Reserve {
-    /// Returns the room for a new segment if the disk is full. Blocking.
-    fn adjust_size(
-        &mut self,
-        disk: &dyn Disk,
-        sizes: ReserveSizes,
-        has_write_failed: bool,
-    ) -> Option<u64> {
-        // Without a measurement, only a failed write or allocation shows that the disk is full.
-        let available_bytes = disk.get_available_bytes().unwrap_or(u64::MAX);
-        let held_bytes = if self.is_released { 0 } else { self.byte_count };
-        let free_bytes = available_bytes.saturating_add(held_bytes);
-        let margin = MIN_AVAILABLE_BYTES * if self.is_released { 2 } else { 1 };
-        let min_bytes = BASE_RESERVE_BYTES + sizes.checkpoint_bytes;
+    /// Returns the room for a new segment beside a checkpoint. Blocking.
+    fn adjust_size(&mut self, disk: &dyn Disk, sizes: ReserveSizes, has_write_failed: bool) -> u64 {
+        let _guard = disk.lock_reserve();
+        let free_bytes = measure_free_bytes(disk);
+        let margin = MIN_AVAILABLE_BYTES * if self.is_full { 2 } else { 1 };
+        let min_bytes = BASE_RESERVE_BYTES + sizes.checkpoint_bytes + sizes.deletion_bytes;
         let spare_bytes = free_bytes.saturating_sub(min_bytes + margin);
         self.rewrite_bytes = self.rewrite_bytes.max(spare_bytes / 4 * 3).min(sizes.rewrite_bytes);
         let byte_count = min_bytes + self.rewrite_bytes;
-        let is_full =
-            |result: Result<()>| result.is_err_and(|error| error.state == SqlState::DISK_FULL);
-        self.is_released = has_write_failed
+        let lacks_space = |byte_count: u64| {
+            byte_count != disk.get_reserved_bytes()
+                && disk
+                    .set_reserve(byte_count)
+                    .is_err_and(|error| error.state == SqlState::DISK_FULL)
+        };
+        let lacks_margin = has_write_failed
             || free_bytes < byte_count + margin
             // A quota does not show in the free space.
-            || self.is_released && is_full(disk.set_reserve(byte_count + margin))
-            || byte_count != held_bytes && is_full(disk.set_reserve(byte_count));
-        if !self.is_released {
-            self.byte_count = byte_count;
-        } else if let Err(error) = disk.set_reserve(0) {
-            tracing::debug!(%error, "cannot release the disk reserve");
-        }
-        self.is_released.then_some(free_bytes.saturating_sub(sizes.checkpoint_bytes + margin))
+            || self.is_full && lacks_space(byte_count + margin);
+        self.is_full = lacks_space(byte_count.min(free_bytes)) || lacks_margin;
+        free_bytes.saturating_sub(sizes.checkpoint_bytes + 2 * MIN_AVAILABLE_BYTES)
     }
 }

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::StagedDeletion;
+use crate::bulk::upload_segments;
 use crate::context::{Backoff, Context, create_refusal};
 use crate::local::LocalCopy;
 use crate::local::compactor::run_compactor;
@@ -27,7 +27,7 @@ use crate::local::indexer::run_indexer;
 use crate::local::loader::load_copy;
 use crate::local::log_format::{Integrity, get_log_name, parse_log_name};
 use crate::local::log_writer::run_log_writer;
-use crate::local::scrubber::run_scrubber;
+use crate::local::scrubber::{discard_corrupted_segments, run_scrubber};
 use crate::local::segment_files::SegmentFiles;
 use crate::local::state::{CopyState, Role};
 use crate::read_lease::compute_revocation_delay;
@@ -35,8 +35,8 @@ use crate::recovery_hint::format_recovery_hint;
 use crate::seal::record_seals;
 use crate::space::{check_own_space, manage_space};
 use crate::{
-    BulkLoad, CopyStatus, HandoverStatus, LossRisk, Pin, Position, StoreConfiguration,
-    SurvivingCopies, WriteGuard, home, replica, survey, survivors,
+    BulkLoad, CopyStatus, HandoverStatus, LossRisk, Pin, Position, StagedDeletion, StagedRows,
+    StoreConfiguration, SurvivingCopies, WriteGuard, home, replica, survey, survivors,
 };
 
 const MAX_PIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -121,6 +121,12 @@ impl Store {
         home::wait_until_writable(context, &copy).await?;
         home::check_space(context, &copy.read_state())?;
         Ok(BulkLoad::new(context.clone(), copy, schema))
+    }
+
+    /// Waits until one candidate has all segments of `loads`, which one entry will commit. Otherwise,
+    /// if their candidates differ or one has failed, all later entries would wait for a download.
+    pub async fn gather_staged_rows(&self, loads: &[&StagedRows]) -> Result<()> {
+        upload_segments(&self.shared.context, loads).await
     }
 
     /// Prepares the deletion of `row_ids`, without the write lock.
@@ -333,11 +339,13 @@ impl Store {
 
     /// Waits until this node has reconciled its own fragment and has every row of `tables`.
     pub async fn wait_for_own_tables(&self, tables: &[TableId]) {
+        let copy = self.open_copy(self.shared.context.node);
+        discard_corrupted_segments(&copy, tables);
         let has_tables = |state: &CopyState| {
             let mut stored_tables = tables.iter().filter_map(|id| state.fragment.tables.get(id));
             (state.is_reconciled() && stored_tables.all(|table| table.missing.is_empty())).into()
         };
-        self.open_copy(self.shared.context.node).wait_until(has_tables).await
+        copy.wait_until(has_tables).await
     }
 
     fn load_copies(&self) -> Result<Vec<(NodeId, CopyState)>> {

@@ -14,6 +14,7 @@ use crate::bulk::MAX_INLINE_BYTES;
 use crate::context::{Context, create_refusal};
 use crate::fragment::Fragment;
 use crate::fragment::entry::{Change, Entry, ResolvedRows, RowsReference, TableChange};
+use crate::fragment::image::count_bitmap_bytes;
 use crate::fragment::keys::check_primary_key;
 use crate::fragment::row_ids::RowIdSet;
 use crate::fragment::table::Table;
@@ -25,6 +26,7 @@ use crate::local::fences::Fences;
 use crate::local::state::CopyState;
 use crate::monitor::Readiness;
 use crate::pin::create_snapshot;
+use crate::space::measure_log_space;
 use crate::{BulkLoad, Position, StagedDeletion, StagedRows};
 
 /// Only a write to thousands of tables reaches this size.
@@ -127,16 +129,20 @@ impl WriteGuard {
         let checked_tables: Vec<_> = checked_writes.map(|write| write.schema.id).collect();
 
         let (entry, mut writes) = if checked_tables.is_empty() {
-            (create_entry(&writes, &Fragment::default())?, writes)
+            (create_entry(&writes, &Fragment::default(), u64::MAX)?, writes)
         } else {
             let fragment = read_latest_fragment(&copy, &checked_tables).await?;
             for table in checked_tables {
                 create_snapshot(&context, copy.home, &fragment, table)?;
             }
             let position = fragment.position;
-            match run_compute(move || Ok::<_, Error>((create_entry(&writes, &fragment)?, writes)))
-                .await
-            {
+            let log_space = match writes.values().any(|write| write.deleted.reference.is_some()) {
+                true => measure_log_space(&context, &copy).await,
+                false => u64::MAX,
+            };
+            let check_writes =
+                move || Ok::<_, Error>((create_entry(&writes, &fragment, log_space)?, writes));
+            match run_compute(check_writes).await {
                 Err(error) if error.state == SqlState::UNIQUE_VIOLATION => {
                     drop(lock);
                     let tables = read_tables.into_iter().collect();
@@ -209,8 +215,15 @@ async fn lock_when_writable(
     }
 }
 
-fn create_entry(writes: &BTreeMap<TableId, TableWrite>, fragment: &Fragment) -> Result<Entry> {
-    let changes = writes.iter().map(|(&id, write)| write.create_change(&fragment.get_table(id)));
+/// The ids of the deleted rows may add `log_space` bytes to a checkpoint.
+fn create_entry(
+    writes: &BTreeMap<TableId, TableWrite>,
+    fragment: &Fragment,
+    mut log_space: u64,
+) -> Result<Entry> {
+    let changes = writes
+        .iter()
+        .map(|(&id, write)| write.create_change(&fragment.get_table(id), &mut log_space));
     let changes = changes.collect::<Result<_>>()?;
     let deletions: Vec<_> = writes
         .iter()
@@ -237,14 +250,14 @@ impl TableWrite {
     }
 
     fn is_large(&self) -> bool {
-        self.batches.iter().map(Batch::estimate_bytes).sum::<usize>() > MAX_INLINE_BYTES
+        self.batches.iter().map(Batch::count_referenced_bytes).sum::<usize>() > MAX_INLINE_BYTES
     }
 
     fn needs_check(&self) -> bool {
         !self.deleted.row_ids.is_empty() || !self.schema.primary_key.is_empty()
     }
 
-    fn create_change(&self, table: &Table) -> Result<TableChange> {
+    fn create_change(&self, table: &Table, log_space: &mut u64) -> Result<TableChange> {
         let StagedDeletion { row_ids, reference } = &self.deleted;
         let deleted = if reference.is_some() { RowIdSet::default() } else { row_ids.clone() };
         // A column may have been added between two statements of a transaction.
@@ -253,21 +266,20 @@ impl TableWrite {
             .map(|run| PartRows::Memory(Batch::concatenate(run[0].columns.len(), run)))
             .collect();
         if self.needs_check() {
-            self.check_change(table.clone(), row_ids, &inline_rows)?;
+            let mut changed_table = table.clone();
+            self.check_deletion(&mut changed_table, log_space)?;
+            self.check_insertions(changed_table, &inline_rows)?;
         }
         let rows = self.staged.iter().flat_map(StagedRows::list_segment_rows).chain(inline_rows);
         let inserted = rows.map(|rows| RowsReference::from_rows(&rows)).collect();
         Ok(TableChange { table: self.schema.id, deleted, inserted })
     }
 
-    /// Applies the change to a private copy of the table, and checks each step.
-    fn check_change(
-        &self,
-        mut table: Table,
-        deleted: &RowIdSet,
-        inline_rows: &[PartRows],
-    ) -> Result<()> {
+    /// Applies the deletion to a private copy of the table, and subtracts its ids from `log_space`.
+    fn check_deletion(&self, table: &mut Table, log_space: &mut u64) -> Result<()> {
+        let StagedDeletion { row_ids: deleted, reference } = &self.deleted;
         let previous_row_count = table.count_live_rows();
+        let previous_bytes = reference.as_ref().map(|_| count_bitmap_bytes(table));
         table.delete_rows(deleted);
         if previous_row_count - table.count_live_rows() != deleted.count_ids() {
             let message = format!(
@@ -276,6 +288,25 @@ impl TableWrite {
             );
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
         }
+        let Some((set, previous_bytes)) = reference.as_ref().zip(previous_bytes) else {
+            return Ok(());
+        };
+        // A logged deletion whose checkpoint does not fit would stop all writes, other deletions too.
+        let byte_count =
+            set.count_bytes() + count_bitmap_bytes(table).saturating_sub(previous_bytes);
+        *log_space = log_space.checked_sub(byte_count as u64).ok_or_else(|| {
+            let message = format!(
+                "the ids of the rows to delete from \"{}\" take {byte_count} bytes, and the disk has \
+                 room for {log_space}; delete ranges of rows, or drop a table",
+                self.schema.name
+            );
+            Error::new(SqlState::DISK_FULL, message)
+        })?;
+        Ok(())
+    }
+
+    /// Applies the insertions to a private copy of the table, and checks their keys.
+    fn check_insertions(&self, mut table: Table, inline_rows: &[PartRows]) -> Result<()> {
         for staged in &self.staged {
             staged.recheck_primary_key(&table)?;
             staged

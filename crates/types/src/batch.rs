@@ -96,6 +96,11 @@ impl Batch {
         self.columns.iter().map(|column| column.estimate_bytes()).sum()
     }
 
+    /// See [`Column::count_referenced_bytes`].
+    pub fn count_referenced_bytes(&self) -> usize {
+        self.columns.iter().map(|column| column.count_referenced_bytes()).sum()
+    }
+
     /// Checks the invariants of a deserialized batch, so that no kernel panics on it.
     pub fn validate(&self) -> Result<()> {
         match self.columns.iter().position(|column| !is_valid_column(column, self.row_count)) {

@@ -189,6 +189,23 @@ impl Column {
         };
         data_bytes + self.nulls.as_ref().map_or(0, Vec::len)
     }
+
+    /// As [`Self::estimate_bytes`], but counts every dictionary entry that a row uses. It is slower,
+    /// and bounds what an encoding of the column holds.
+    pub fn count_referenced_bytes(&self) -> usize {
+        match &self.data {
+            ColumnData::Text { dictionary, codes } if dictionary.len() > codes.len() => {
+                let mut used_codes = codes.clone();
+                used_codes.sort_unstable();
+                used_codes.dedup();
+                let entries = used_codes.iter().map(|&code| &dictionary[code as usize]);
+                4 * codes.len()
+                    + entries.map(Text::estimate_bytes).sum::<usize>()
+                    + self.nulls.as_ref().map_or(0, Vec::len)
+            }
+            _ => self.estimate_bytes(),
+        }
+    }
 }
 
 fn take_rows<T: Clone>(rows: &[T], indexes: &[u32]) -> Vec<T> {

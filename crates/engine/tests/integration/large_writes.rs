@@ -5,9 +5,9 @@ use std::time::Duration;
 use cutwise_engine::{NodeConfig, TestCluster};
 use cutwise_storage::{Disk, DiskImage};
 use cutwise_topology::Topology;
-use cutwise_types::NodeId;
+use cutwise_types::{NodeId, mix_bits};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{build_ring, check_script};
 
@@ -106,13 +106,28 @@ async fn scattered_deletion_and_the_return_of_a_replica_delay_no_other_statement
     check_all_copies(&cluster, ids.map(|id| if id <= 40 { -id } else { id })).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn writes_wait_for_an_only_replica_that_downloads_row_ids() {
+async fn replace_only_replica_after_scattered_deletion() -> TestCluster {
     let cluster = load_cluster(Topology::from_pairs(2, &[(0, 1)]).unwrap(), 32_000).await;
     cluster.run_sql(HOME, &format!("DELETE FROM readings WHERE {BUCKET} < 40")).await.unwrap();
     cluster.crash_node(NodeId(1));
     cluster.get_disk(NodeId(1)).restore_image(DiskImage::default());
     cluster.start_node(NodeId(1)).await.unwrap();
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write waited")]
+async fn known_bug_write_waits_for_the_row_ids_of_a_replaced_only_replica() {
+    let cluster = replace_only_replica_after_scattered_deletion().await;
+    sleep(Duration::from_secs(5)).await;
+    let start_time = Instant::now();
+    cluster.run_sql(HOME, "INSERT INTO events VALUES (1)").await.unwrap();
+    assert!(start_time.elapsed().as_secs() < 3, "the write waited {:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_wait_for_an_only_replica_that_downloads_row_ids() {
+    let cluster = replace_only_replica_after_scattered_deletion().await;
     let insert_row = async |seconds| {
         sleep(Duration::from_secs(seconds)).await;
         let start_time = Instant::now();
@@ -215,4 +230,40 @@ async fn copy_of_a_fragment_may_be_larger_than_the_memory_limit() {
     cluster.crash_node(HOME);
     let script = "2: SELECT count(*), sum(doubled) FROM copied => [7999999|24000005999999]";
     check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_text_and_many_medium_tables_delay_no_other_write() {
+    let cluster = load_cluster(build_ring(), 2_000_000).await;
+    let create_text = |seed: u64, word_count: u64| {
+        String::from_iter(
+            (0..word_count).map(|index| format!("{:x}", mix_bits(seed << 32 | index))),
+        )
+    };
+    let (long_text, mut insertions) = (create_text(0, 100_000), String::new());
+    let setup = format!(
+        "CREATE TABLE reports (id INT, is_read BOOL, body TEXT) WITH (nodes = 's000');
+         INSERT INTO reports VALUES (1, false, 'a'), (2, false, 'm{long_text}')"
+    );
+    cluster.run_sql(HOME, &setup).await.unwrap();
+    for index in 1..=40 {
+        cluster.run_sql(HOME, &format!("CREATE TABLE notes_{index} (body TEXT)")).await.unwrap();
+        insertions +=
+            &format!("INSERT INTO notes_{index} VALUES ('{}');", create_text(index, 3500));
+    }
+    sleep(Duration::from_secs(10)).await;
+    let run_writes = async {
+        cluster.run_sql(HOME, "UPDATE reports SET is_read = true WHERE id = 2").await.unwrap();
+        cluster.run_sql(HOME, &insertions).await.unwrap();
+    };
+    let insert_rows = async {
+        loop {
+            let start_time = Instant::now();
+            cluster.run_sql(HOME, "INSERT INTO events VALUES (1)").await.unwrap();
+            assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::join!(run_writes, async { drop(timeout(Duration::from_secs(30), insert_rows).await) });
+    check_script(&cluster, "0: SELECT length(body) > 50000 FROM notes_40 => [t]").await;
 }

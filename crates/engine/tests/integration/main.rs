@@ -5,6 +5,7 @@ mod atomic_ddl;
 mod catalog_recovery;
 mod compatibility;
 mod concurrent_ddl;
+mod damaged_files;
 mod ddl_histories;
 mod ddl_model;
 mod equal_values;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cutwise_catalog::CatalogChange;
 use cutwise_engine::TestCluster;
 use cutwise_storage::Disk;
 use cutwise_topology::Topology;
@@ -159,4 +160,49 @@ async fn updates_of_an_expired_row_do_not_postpone_expiry() {
         assert!(start_time.elapsed() < EXPIRY_TIME, "the rows have not expired");
     }
     check_script(&cluster, "4: SELECT id FROM events => []").await;
+}
+
+const TWO_TIMES_SCHEMA: &str =
+    "CREATE TABLE events (id INT, created_at TIMESTAMPTZ, seen_at TIMESTAMPTZ)
+    WITH (retention = '30 minutes', retention_column = 'created_at')";
+
+#[tokio::test(start_paused = true)]
+async fn setting_only_the_column_neither_activates_nor_pauses_a_short_retention() {
+    let cluster = start_triangle(TWO_TIMES_SCHEMA).await;
+    let insert =
+        "INSERT INTO events VALUES (1, now() - INTERVAL '1 day', now() - INTERVAL '1 hour')";
+    let set_column = "ALTER TABLE events SET (retention_column = 'seen_at')";
+    check_script(&cluster, &format!("0: {set_column} => ALTER TABLE\n0: {insert} => INSERT 0 1"))
+        .await;
+    sleep(EXPIRY_TIME).await;
+    check_script(&cluster, "0: SELECT id FROM events => []").await;
+
+    // This is how version 0.1.0 stored `retention = 90`.
+    let mut retention = cluster.genesis.get_table("events").unwrap().retention.clone().unwrap();
+    retention.period.microseconds = 90_000_000;
+    let change =
+        CatalogChange::SetRetention { table_name: "events".into(), retention: Some(retention) };
+    cluster.get_node(NodeId(0)).unwrap().catalog.propose(change).await.unwrap();
+    for statement in [insert, set_column, set_column] {
+        cluster.run_sql(NodeId(0), statement).await.unwrap();
+    }
+    sleep(EXPIRY_TIME).await;
+    let script = "0: SELECT id FROM events => [1]
+                  0: ALTER TABLE events SET (retention = '90 seconds') => ALTER TABLE";
+    check_script(&cluster, script).await;
+    sleep(EXPIRY_TIME).await;
+    check_script(&cluster, "0: SELECT id FROM events => []").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn setting_one_option_does_not_revert_a_concurrent_change_of_the_other() {
+    let cluster = start_triangle(TWO_TIMES_SCHEMA).await;
+    let script = "
+        0: BEGIN; ALTER TABLE events SET (retention_column = 'seen_at') => ALTER TABLE
+        1: ALTER TABLE events SET (retention = '10 years') => ALTER TABLE
+        0: COMMIT => 40001
+        1: INSERT INTO events VALUES (1, now() - INTERVAL '1 year', now() - INTERVAL '1 year') => INSERT 0 1";
+    check_script(&cluster, script).await;
+    sleep(EXPIRY_TIME).await;
+    check_script(&cluster, "1: SELECT id FROM events => [1]").await;
 }

@@ -41,7 +41,11 @@ impl Binder<'_> {
                     schema.pinned_nodes != table.pinned_nodes,
                     "changing a table's nodes",
                 )])?;
-                Ok(Statement::SetRetention { table, retention: schema.retention })
+                let mut has_period = false;
+                for option in options {
+                    has_period |= self.bind_option(option)?.0 == "retention";
+                }
+                Ok(Statement::SetRetention { table, retention: schema.retention, has_period })
             }
             [AlterTableOperation::ResetOptions { options }] => {
                 for option in options {
@@ -54,7 +58,7 @@ impl Binder<'_> {
                         )));
                     }
                 }
-                Ok(Statement::SetRetention { table, retention: None })
+                Ok(Statement::SetRetention { table, retention: None, has_period: false })
             }
             operations => {
                 let mut schema = TableSchema::clone(&table);

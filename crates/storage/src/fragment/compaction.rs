@@ -5,7 +5,8 @@
 
 use std::ops::Range;
 
-use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT};
+use bytes::Bytes;
+use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT, Segment, SegmentEncoder};
 use cutwise_types::{Batch, Result};
 use roaring::RoaringBitmap;
 
@@ -22,9 +23,11 @@ const SMALL_PART_ROW_COUNT: u64 = 256;
 /// The most absent row ids between two parts that a merge fills with deleted rows.
 const MAX_FILLED_GAP: u64 = 4096;
 const MAX_MERGED_BYTES: usize = 16 << 20;
+/// A merge decodes one column at a time. That of several parts takes at most this much memory.
+const MAX_DECODED_BYTES: usize = 64 << 20;
 
 fn should_flush(batch: &Batch) -> bool {
-    batch.row_count >= FLUSH_ROW_COUNT || batch.estimate_bytes() >= FLUSH_BYTES
+    batch.row_count >= FLUSH_ROW_COUNT || batch.count_referenced_bytes() >= FLUSH_BYTES
 }
 
 /// Returns the indexes of the parts to merge next.
@@ -52,17 +55,19 @@ pub(crate) fn plan_shrink(table: &Table, max_bytes: u64) -> Option<usize> {
 /// Adds earlier parts while each is at most as large as the later ones together.
 fn extend_run(table: &Table, last_index: usize) -> Range<usize> {
     let last = &table.parts[last_index].part;
-    let mut byte_count = count_stored_bytes(last);
+    let (mut byte_count, mut decoded_bytes) = (count_stored_bytes(last), get_decoded_bytes(last));
     let mut first_index = last_index;
     while first_index > 0 {
         let previous = &table.parts[first_index - 1].part;
         let gap = previous.next_row_id()..table.parts[first_index].part.first_row_id;
         let run_row_count = last.next_row_id() - gap.end;
         byte_count += count_stored_bytes(previous);
+        decoded_bytes += get_decoded_bytes(previous);
         if gap.start - previous.first_row_id > run_row_count.max(SMALL_PART_ROW_COUNT) * 5 / 4
             || gap.end - gap.start > MAX_FILLED_GAP
             || last.next_row_id() - previous.first_row_id > SEGMENT_ROW_COUNT as u64
             || byte_count > MAX_MERGED_BYTES
+            || decoded_bytes > MAX_DECODED_BYTES
             || table.missing.intersect_span(gap).next().is_some()
         {
             break;
@@ -70,6 +75,11 @@ fn extend_run(table: &Table, last_index: usize) -> Range<usize> {
         first_index -= 1;
     }
     first_index..last_index + 1
+}
+
+/// Returns the size of the largest column of a segment that an earlier merge has decoded.
+fn get_decoded_bytes(part: &Part) -> usize {
+    if let PartRows::Segment(segment) = &part.rows { segment.get_decoded_bytes() } else { 0 }
 }
 
 fn should_rewrite(stored: &StoredPart) -> bool {
@@ -92,27 +102,68 @@ pub(crate) struct MergedRows {
     pub row_ids: Vec<u64>,
 }
 
-/// Returns the live rows of `parts`.
-pub(crate) fn merge_parts(parts: &[StoredPart]) -> Result<MergedRows> {
+pub(crate) enum MergedPart {
+    Memory(StoredPart),
+    Segment { first_row_id: u64, bytes: Bytes },
+}
+
+/// Merges the live rows of `parts`. Returns `None` if that takes too much memory, and then
+/// [`plan_merge`] no longer returns these parts.
+pub(crate) fn merge_parts(parts: &[StoredPart]) -> Result<Option<MergedPart>> {
     let column_count = parts.iter().map(|stored| count_columns(&stored.part)).max().unwrap_or(0);
-    let columns: Vec<usize> = (0..column_count).collect();
-    let (mut batches, mut row_ids) = (Vec::new(), Vec::new());
+    let mut row_ids = Vec::new();
     for StoredPart { part, .. } in parts {
-        batches.push(part.read_live(&columns, 0..part.row_count())?);
         let offsets = part.list_live_offsets().into_iter();
         row_ids.extend(offsets.map(|offset| part.first_row_id + u64::from(offset)));
     }
-    Ok(MergedRows { batch: Batch::concatenate(column_count, &batches), row_ids })
+    let id_count = row_ids.last().map_or(0, |last| last + 1 - row_ids[0]) as usize;
+    let (mut columns, mut byte_count, mut encoder) = (Vec::new(), 0, None);
+    for index in 0..column_count {
+        let Some(mut rows) = merge_column(parts, index)? else { return Ok(None) };
+        if encoder.is_none() {
+            byte_count += rows.count_referenced_bytes();
+            if id_count >= FLUSH_ROW_COUNT || byte_count >= FLUSH_BYTES {
+                encoder = Some(SegmentEncoder::with_row_ids(&row_ids));
+            }
+        }
+        columns.append(&mut rows.columns);
+        if let Some(encoder) = &mut encoder {
+            columns.drain(..).for_each(|column| encoder.add_column(&column));
+        }
+    }
+    let first_row_id = row_ids.first().copied().unwrap_or(0);
+    if let Some(encoder) = encoder {
+        return Ok(Some(MergedPart::Segment { first_row_id, bytes: encoder.finish() }));
+    }
+    let rows = MergedRows { batch: Batch::new(columns, row_ids.len()), row_ids };
+    let stored = rows.fill_gaps();
+    Ok(Some(match &stored.part.rows {
+        PartRows::Memory(batch) if should_flush(batch) => {
+            let bytes = Segment::encode_with_row_ids(&rows.batch, &rows.row_ids);
+            MergedPart::Segment { first_row_id, bytes }
+        }
+        _ => MergedPart::Memory(stored),
+    }))
+}
+
+/// Returns the live rows of the column `index`, or `None` above [`MAX_DECODED_BYTES`].
+fn merge_column(parts: &[StoredPart], index: usize) -> Result<Option<Batch>> {
+    let (mut batches, mut decoded_bytes) = (Vec::new(), 0);
+    for StoredPart { part, .. } in parts {
+        let batch = part.read_live(&[index], 0..part.row_count())?;
+        if let PartRows::Segment(segment) = &part.rows {
+            segment.record_decoded_bytes(batch.estimate_bytes());
+        }
+        decoded_bytes += get_decoded_bytes(part);
+        if parts.len() > 1 && decoded_bytes > MAX_DECODED_BYTES {
+            return Ok(None);
+        }
+        batches.push(batch);
+    }
+    Ok(Some(Batch::concatenate(1, &batches)))
 }
 
 impl MergedRows {
-    /// Whether the rows belong in a segment, because the result of [`Self::fill_gaps`] would be large.
-    pub fn should_flush(&self) -> bool {
-        let id_count = self.row_ids.last().map_or(0, |last| last + 1 - self.row_ids[0]) as usize;
-        id_count >= FLUSH_ROW_COUNT
-            || matches!(&self.fill_gaps().part.rows, PartRows::Memory(batch) if should_flush(batch))
-    }
-
     /// Returns an in-memory part that spans the first to the last row.
     pub fn fill_gaps(&self) -> StoredPart {
         let (mut batch, row_ids) = (self.batch.clone(), &self.row_ids);
@@ -138,7 +189,6 @@ impl MergedRows {
 mod tests {
     use std::collections::BTreeSet;
 
-    use cutwise_segment::Segment;
     use cutwise_types::Value;
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
@@ -155,6 +205,18 @@ mod tests {
         let rows: Vec<_> = row_ids.clone().map(|id| [Value::Integer(id as i64)]).collect();
         table.append_rows(0, ResolvedRows::Present(PartRows::Memory(Batch::from_rows(1, &rows))));
         row_ids
+    }
+
+    fn merge_into_part(parts: &[StoredPart]) -> StoredPart {
+        match merge_parts(parts).unwrap().unwrap() {
+            MergedPart::Memory(stored) => stored,
+            MergedPart::Segment { first_row_id, bytes } => create_segment_part(first_row_id, bytes),
+        }
+    }
+
+    fn create_segment_part(first_row_id: u64, bytes: Bytes) -> StoredPart {
+        let rows = PartRows::Segment(Segment::open(bytes).unwrap());
+        StoredPart { part: Part { first_row_id, rows, deleted: None }, erased_row_count: 0 }
     }
 
     fn read_checked_row_ids(table: &Table) -> BTreeSet<u64> {
@@ -178,8 +240,7 @@ mod tests {
         let (mut table, mut expected) = (Table::default(), BTreeSet::new());
         for _ in 0..400 {
             expected.extend(append_rows(&mut table, random.random_range(1..10)));
-            let merged =
-                plan_merge(&table).map(|run| merge_parts(&table.parts[run]).unwrap().fill_gaps());
+            let merged = plan_merge(&table).map(|run| merge_into_part(&table.parts[run]));
             let start =
                 random.random_range(table.next_row_id.saturating_sub(30)..table.next_row_id);
             table.delete_rows(&RowIdSet::from_span(start..start + 4, None));
@@ -193,11 +254,30 @@ mod tests {
     }
 
     fn compact_parts(parts: &[StoredPart]) -> StoredPart {
-        let MergedRows { batch, row_ids } = merge_parts(parts).unwrap();
-        let segment = Segment::open(Segment::encode_with_row_ids(&batch, &row_ids)).unwrap();
-        let part =
-            Part { first_row_id: row_ids[0], rows: PartRows::Segment(segment), deleted: None };
-        StoredPart { part, erased_row_count: 0 }
+        let part = merge_into_part(parts).part;
+        if let PartRows::Segment(_) = part.rows {
+            return StoredPart { part, erased_row_count: 0 };
+        }
+        let offsets = part.list_live_offsets().into_iter();
+        let row_ids = Vec::from_iter(offsets.map(|offset| part.first_row_id + u64::from(offset)));
+        let batch = part.read_live(&[0], 0..part.row_count()).unwrap();
+        create_segment_part(row_ids[0], Segment::encode_with_row_ids(&batch, &row_ids))
+    }
+
+    #[test]
+    fn merge_of_long_compressible_texts_is_abandoned_and_not_planned_again() {
+        let mut table = Table::default();
+        for part_index in 0..4 {
+            let create_row = |row| {
+                [Value::Text(format!("{}{part_index}{row}", "a".repeat(1 << 20)).as_str().into())]
+            };
+            let batch = Batch::from_rows(1, &Vec::from_iter((0..17).map(create_row)));
+            let segment = Segment::open(Segment::encode(&batch)).unwrap();
+            table.append_rows(0, ResolvedRows::Present(PartRows::Segment(segment)));
+        }
+        assert_eq!(plan_merge(&table), Some(0..4));
+        assert!(merge_parts(&table.parts).unwrap().is_none());
+        assert_eq!(plan_merge(&table), None);
     }
 
     #[test]
@@ -233,7 +313,7 @@ mod tests {
         let mut lagging_table = table.strip_rows();
         table.delete_rows(&RowIdSet::from_span(1..2, None));
 
-        assert!(!lagging_table.install_part(merge_parts(&table.parts).unwrap().fill_gaps()));
+        assert!(!lagging_table.install_part(merge_into_part(&table.parts)));
         assert!(!lagging_table.install_part(compact_parts(&table.parts)));
         assert!(lagging_table.install_part(table.parts[0].clone()));
         assert_eq!(read_checked_row_ids(&lagging_table), BTreeSet::from([0, 1, 2]));

@@ -107,8 +107,13 @@ impl Entry {
     }
 
     pub fn list_segment_ids(&self) -> impl Iterator<Item = SegmentId> {
-        let inserted = self.get_table_changes().iter().flat_map(|change| &change.inserted);
-        inserted.filter_map(RowsReference::get_segment_id)
+        self.list_table_segments().map(|(_, id)| id)
+    }
+
+    pub fn list_table_segments(&self) -> impl Iterator<Item = (TableId, SegmentId)> {
+        self.get_table_changes().iter().flat_map(|change| {
+            change.inserted.iter().filter_map(|rows| Some((change.table, rows.get_segment_id()?)))
+        })
     }
 
     pub fn get_staged_deletions(&self) -> &[(TableId, SetReference)] {

@@ -12,6 +12,32 @@ use super::entry::{FindSegment, ResolvedRows, RowsReference};
 use super::row_ids::{RowIdSet, list_id_ranges};
 use super::table::{StoredPart, Table, set_live_offsets};
 
+/// An upper bound on the fixed fields of a table or a part in an image.
+const MAX_HEADER_BYTES: usize = 64;
+
+/// Returns about the size of the image of `fragment`, and rather more, without encoding its rows.
+pub(crate) fn estimate_image_bytes(fragment: &Fragment) -> usize {
+    let estimate_table_bytes = |table: &Arc<Table>| {
+        let row_bytes = table.parts.iter().map(|stored| match &stored.part.rows {
+            PartRows::Memory(batch) => batch.count_referenced_bytes(),
+            PartRows::Segment(_) => 0,
+        });
+        MAX_HEADER_BYTES * (1 + table.parts.len())
+            + row_bytes.sum::<usize>()
+            + count_bitmap_bytes(table)
+            + table.missing.count_encoded_bytes()
+    };
+    fragment.tables.values().map(estimate_table_bytes).sum()
+}
+
+/// Returns the bytes in which an image records the live rows of the parts of `table`.
+pub(crate) fn count_bitmap_bytes(table: &Table) -> usize {
+    let bitmaps = table.parts.iter().flat_map(|StoredPart { part, .. }| {
+        part.get_row_offsets().into_iter().chain(part.deleted.as_deref())
+    });
+    bitmaps.map(RoaringBitmap::serialized_size).sum()
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FragmentImage {
     position: Position,

@@ -77,7 +77,12 @@ impl Fragment {
     }
 
     pub fn list_segment_ids(&self) -> impl Iterator<Item = SegmentId> {
-        self.tables.values().flat_map(|table| table.list_segments().map(|segment| segment.id()))
+        self.list_table_segments().map(|(_, id)| id)
+    }
+
+    pub fn list_table_segments(&self) -> impl Iterator<Item = (TableId, SegmentId)> {
+        let tables = self.tables.iter();
+        tables.flat_map(|(&id, table)| table.list_segments().map(move |segment| (id, segment.id())))
     }
 
     /// Returns the same logical state with every row missing.

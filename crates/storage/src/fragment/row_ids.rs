@@ -89,6 +89,12 @@ pub(super) fn decode_runs(
 }
 
 impl RowIdSet {
+    pub fn count_encoded_bytes(&self) -> usize {
+        let count_bytes = |value: u64| value.max(1).ilog2() as usize / 7 + 1;
+        let runs = encode_runs(0, self.ranges.iter().cloned());
+        runs.map(|(gap, length)| count_bytes(gap) + count_bytes(length)).sum()
+    }
+
     pub fn from_ranges(mut ranges: Vec<Range<u64>>) -> Self {
         ranges.sort_by_key(|range| range.start);
         ranges.into_iter().collect()

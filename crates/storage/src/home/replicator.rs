@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use cutwise_segment::SegmentId;
 use cutwise_transport::Class;
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{Error, NodeId, Result};
 use tokio::time::Instant;
 
 use super::inspect_candidates;
 use crate::Position;
-use crate::bulk::stage_segments;
+use crate::bulk::request_staging;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
 use crate::divergence::request_lineage;
 use crate::local::LocalCopy;
@@ -214,13 +214,18 @@ impl Replicator<'_> {
     async fn stage_segment(&self, session: &mut Session, id: SegmentId) -> Result<()> {
         let is_confirmed =
             |state: &CopyState| list_pending_segments(state).all(|other| other != id).into();
-        let ids = [id];
+        let download = async {
+            while !request_staging(self.context, self.node, id).await? {
+                self.copy.update_state(CopyState::handle_download_progress);
+            }
+            Ok::<_, Error>(())
+        };
         tokio::select! {
             biased;
             () = self.copy.wait_until(is_confirmed) => {
                 self.copy.update_state(|state| state.handle_probe_request(self.node));
             }
-            result = stage_segments(self.context, self.node, &ids) => {
+            result = download => {
                 result?;
                 session.staged_ids.insert(id);
             }

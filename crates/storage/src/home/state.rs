@@ -52,7 +52,7 @@ pub(crate) struct HomeState {
     pub lifted_position: Option<Position>,
     /// When a fence last delayed the acknowledgement of a write.
     pub fence_wait_time: Option<Instant>,
-    /// When a candidate last reported that it is downloading row ids.
+    /// When a candidate last reported that it is downloading row ids, or a segment of a pending entry.
     pub download_report_time: Option<Instant>,
     /// The home's neighbours in the last topology that a candidate is known to have.
     pub announced_neighbours: Vec<NodeId>,
@@ -263,6 +263,11 @@ impl CopyState {
     /// Ends the session of `node`, which confirms no entry until its download has finished.
     pub fn handle_download_report(&mut self, node: NodeId, error: Error) {
         self.handle_session_end(node, error);
+        self.handle_download_progress();
+    }
+
+    /// Extends the timeouts of the writes, which a candidate confirms after its download.
+    pub fn handle_download_progress(&mut self) {
         self.get_home_mut().download_report_time = Some(Instant::now());
     }
 

@@ -4,20 +4,25 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cutwise_runtime::{run_compute, run_compute_unless};
+use cutwise_disk::Disk;
+use cutwise_runtime::run_compute_unless;
 use cutwise_segment::{Part, PartRows, Segment};
 use cutwise_types::{NodeId, Result, TableId};
 use tokio::time::Instant;
 
 use super::LocalCopy;
 use super::scrubber::discard_corrupted_segments;
+use super::segment_files::WriteFile;
 use super::state::CopyState;
+use crate::bulk::MAX_INLINE_BYTES;
 use crate::context::Context;
-use crate::fragment::compaction::{merge_parts, plan_merge, plan_shrink};
-use crate::fragment::table::{StoredPart, Table};
+use crate::fragment::compaction::{MergedPart, merge_parts, plan_merge, plan_shrink};
+use crate::fragment::table::{StoredPart, Table, count_stored_bytes};
 use crate::monitor::Readiness;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// A failed merge also waits this many times as long as it took, so that the others get their turn.
+const RETRY_TIME_FACTOR: u32 = 10;
 /// How often segments with few deleted rows are rewritten, unless the disk is full.
 const SHRINK_INTERVAL: Duration = Duration::from_secs(30);
 /// A smaller merge takes less time than a switch to another thread.
@@ -25,34 +30,42 @@ const MAX_INLINE_ROW_COUNT: usize = 2048;
 
 enum Work {
     Reclaim(TableId),
-    Merge(TableId, Vec<StoredPart>),
+    Merge(MergeKind, TableId, Vec<StoredPart>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum MergeKind {
+    Regular,
+    Shrink,
+}
+
+struct Planner {
+    /// The versions of the tables for which no merge was planned.
+    compact_tables: BTreeMap<TableId, Weak<Table>>,
+    /// When the merges that have failed may run again.
+    retry_times: BTreeMap<(MergeKind, TableId), Instant>,
+    shrink_time: Instant,
 }
 
 pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
-    // The versions of the tables for which no merge was planned.
-    let mut compact_tables = BTreeMap::new();
-    let mut shrink_time = Instant::now() + SHRINK_INTERVAL;
+    let mut planner = Planner {
+        compact_tables: BTreeMap::new(),
+        retry_times: BTreeMap::new(),
+        shrink_time: Instant::now() + SHRINK_INTERVAL,
+    };
     loop {
-        let poll_work = |state: &CopyState| {
-            let mut work = find_work(&context, copy.home, state, &mut compact_tables);
-            let remainder = context.space.get_remainder();
-            if work.is_none() && (remainder.is_some() || shrink_time <= Instant::now()) {
-                work = find_shrink(state, remainder.unwrap_or(u64::MAX));
-                shrink_time =
-                    Instant::now() + if work.is_some() { Duration::ZERO } else { SHRINK_INTERVAL };
-            }
-            work.map_or(Readiness::PendingUntil(shrink_time), Readiness::Ready)
-        };
-        match copy.wait_until(poll_work).await {
+        match copy.wait_until(|state| planner.poll_work(&context, copy.home, state)).await {
             Work::Reclaim(table) => copy.update_state(|state| {
                 *state.fragment.get_table_mut(table) = Table::create_tombstone();
                 state.log.request_checkpoint();
             }),
-            Work::Merge(table, parts) => {
-                if let Err(error) = run_merge(&copy, table, parts).await {
+            Work::Merge(kind, table, parts) => {
+                let start_time = Instant::now();
+                if let Err(error) = run_merge(&context, &copy, table, parts).await {
                     tracing::warn!(%error, "cannot compact a table");
                     discard_corrupted_segments(&copy, &[table]);
-                    tokio::time::sleep(RETRY_INTERVAL).await;
+                    let delay = RETRY_INTERVAL.max(start_time.elapsed() * RETRY_TIME_FACTOR);
+                    planner.retry_times.insert((kind, table), Instant::now() + delay);
                 }
             }
         }
@@ -60,61 +73,90 @@ pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
     }
 }
 
-fn find_work(
-    context: &Context,
-    home: NodeId,
-    state: &CopyState,
-    compact_tables: &mut BTreeMap<TableId, Weak<Table>>,
-) -> Option<Work> {
-    let configuration = context.get_configuration();
-    state.fragment.tables.iter().filter(|(_, table)| !table.is_dropped).find_map(|(&id, table)| {
-        if configuration.is_table_dropped(home, id) {
-            return Some(Work::Reclaim(id));
+impl Planner {
+    fn poll_work(&mut self, context: &Context, home: NodeId, state: &CopyState) -> Readiness<Work> {
+        let (configuration, now) = (context.get_configuration(), Instant::now());
+        let mut tables = state.fragment.tables.iter().filter(|(_, table)| !table.is_dropped);
+        if let Some((&id, _)) = tables.find(|(id, _)| configuration.is_table_dropped(home, **id)) {
+            return Readiness::Ready(Work::Reclaim(id));
         }
+        self.retry_times.retain(|_, time| *time > now);
+        let remainder = context.space.get_remainder();
         // A merge frees no space, and needs room for its output.
-        if context.space.is_full()
-            || compact_tables.get(&id).is_some_and(|compact| compact.as_ptr() == Arc::as_ptr(table))
-        {
-            return None;
+        let mut work = if remainder.is_none() { self.find_merge(state) } else { None };
+        if work.is_none() && (remainder.is_some() || self.shrink_time <= now) {
+            work = self.find_shrink(state, remainder.unwrap_or(u64::MAX));
+            self.shrink_time = if work.is_some() { now } else { now + SHRINK_INTERVAL };
         }
-        let run = plan_merge(table);
-        if run.is_none() {
-            compact_tables.insert(id, Arc::downgrade(table));
-        }
-        Some(Work::Merge(id, table.parts[run?].to_vec()))
-    })
+        let poll_time = self.retry_times.values().copied().fold(self.shrink_time, Instant::min);
+        work.map_or(Readiness::PendingUntil(poll_time), Readiness::Ready)
+    }
+
+    fn find_merge(&mut self, state: &CopyState) -> Option<Work> {
+        state.fragment.tables.iter().find_map(|(&id, table)| {
+            let compact_table = self.compact_tables.get(&id);
+            if compact_table.is_some_and(|compact| compact.as_ptr() == Arc::as_ptr(table))
+                || self.retry_times.contains_key(&(MergeKind::Regular, id))
+            {
+                return None;
+            }
+            let run = plan_merge(table);
+            if run.is_none() {
+                self.compact_tables.insert(id, Arc::downgrade(table));
+            }
+            Some(Work::Merge(MergeKind::Regular, id, table.parts[run?].to_vec()))
+        })
+    }
+
+    fn find_shrink(&self, state: &CopyState, max_bytes: u64) -> Option<Work> {
+        let tables = state.fragment.tables.iter();
+        let mut due_tables =
+            tables.filter(|(id, _)| !self.retry_times.contains_key(&(MergeKind::Shrink, **id)));
+        due_tables.find_map(|(&id, table)| {
+            let stored = table.parts[plan_shrink(table, max_bytes)?].clone();
+            Some(Work::Merge(MergeKind::Shrink, id, vec![stored]))
+        })
+    }
 }
 
-fn find_shrink(state: &CopyState, max_bytes: u64) -> Option<Work> {
-    state.fragment.tables.iter().find_map(|(&id, table)| {
-        Some(Work::Merge(id, vec![table.parts[plan_shrink(table, max_bytes)?].clone()]))
-    })
-}
-
-async fn run_merge(copy: &LocalCopy, table: TableId, parts: Vec<StoredPart>) -> Result<()> {
+async fn run_merge(
+    context: &Context,
+    copy: &LocalCopy,
+    table: TableId,
+    parts: Vec<StoredPart>,
+) -> Result<()> {
     let has_segment_input =
         parts.iter().any(|stored| matches!(stored.part.rows, PartRows::Segment(_)));
+    let is_rewrite = has_segment_input && parts.len() == 1;
     let indexed_columns: Vec<_> = parts.iter().flat_map(list_indexed_columns).collect();
     let row_count: usize = parts.iter().map(|stored| stored.part.row_count()).sum();
-    let rows =
-        run_compute_unless(row_count <= MAX_INLINE_ROW_COUNT, move || merge_parts(&parts)).await?;
+    let byte_count: usize = parts.iter().map(|stored| count_stored_bytes(&stored.part)).sum();
+    let is_inline =
+        !has_segment_input && row_count <= MAX_INLINE_ROW_COUNT && byte_count <= MAX_INLINE_BYTES;
+    let merge_guard = if has_segment_input { Some(context.merge_lock.lock().await) } else { None };
+    let merged = run_compute_unless(is_inline, move || merge_parts(&parts)).await?;
+    drop(merge_guard);
     let mut held_segment = None;
-    let merged = if rows.should_flush() {
-        let first_row_id = rows.row_ids[0];
-        let bytes =
-            run_compute(move || Ok(Segment::encode_with_row_ids(&rows.batch, &rows.row_ids)))
-                .await?;
-        let segment = held_segment.insert(copy.segments.store_segment(bytes).await?);
-        // Otherwise key lookups would scan the new segment until the indexer has reached it.
-        for columns in indexed_columns {
-            if segment.has_unordered_keys(&columns) {
-                copy.segments.build_index(segment, &columns).await;
+    let merged = match merged {
+        None => return Ok(()),
+        Some(MergedPart::Memory(stored)) => stored,
+        Some(MergedPart::Segment { first_row_id, bytes }) => {
+            let write_file: WriteFile =
+                match is_rewrite && context.space.admits_rewrite(bytes.len()) {
+                    true => Disk::replace_essential_file,
+                    false => Disk::replace_file,
+                };
+            let segment =
+                held_segment.insert(copy.segments.store_segment_with(write_file, bytes).await?);
+            // Otherwise key lookups would scan the new segment until the indexer has reached it.
+            for columns in indexed_columns {
+                if segment.has_unordered_keys(&columns) {
+                    copy.segments.build_index(segment, &columns).await;
+                }
             }
+            let rows = PartRows::Segment(Segment::clone(segment));
+            StoredPart { part: Part { first_row_id, rows, deleted: None }, erased_row_count: 0 }
         }
-        let rows = PartRows::Segment(Segment::clone(segment));
-        StoredPart { part: Part { first_row_id, rows, deleted: None }, erased_row_count: 0 }
-    } else {
-        rows.fill_gaps()
     };
     copy.update_state(|state| {
         // This fails only if the table changed meanwhile, and then the next plan differs.

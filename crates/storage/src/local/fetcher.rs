@@ -1,26 +1,30 @@
 //! Fetching of missing rows and staged segments from other copies, and the serving side of it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_runtime::{run_blocking, run_compute};
-use cutwise_segment::SegmentId;
+use cutwise_segment::{Segment, SegmentId};
 use cutwise_transport::Class;
-use cutwise_types::{Error, NodeId, Result, TableId};
+use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::LocalCopy;
 use super::scrubber::discard_corrupted_segments;
 use super::segment_files::HeldSegment;
 use super::sources::SourceSearch;
 use super::state::CopyState;
-use crate::context::{Backoff, Context, create_refusal};
+use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
 use crate::fragment::compaction::{MergedRows, count_columns};
+use crate::fragment::entry::RowsReference;
 use crate::fragment::image::PartImage;
 use crate::fragment::table::{StoredPart, count_stored_bytes, get_span};
+use crate::monitor::Readiness;
 use crate::protocol::Request;
 use crate::space::create_full_disk_error;
 
@@ -31,6 +35,10 @@ const ZSTD_LEVEL: i32 = 1;
 const CHUNK_WINDOW: usize = 8;
 /// The approximate size of the rows in one reply, when a whole segment does not fit.
 const SLICE_BYTES: usize = 128 << 10;
+/// Bounds the memory of a slice whose rows compress well.
+const MAX_SLICE_VALUE_COUNT: usize = 1 << 20;
+/// Bounds a slice of several rows that are far larger than the average of their part.
+const MAX_SLICE_BYTES: usize = 4 * SLICE_BYTES;
 /// So few missing rows are fetched at write priority, because a query may be waiting for them.
 const MAX_URGENT_ROW_COUNT: u64 = 10_000;
 const URGENT_TIMEOUT: Duration = Duration::from_millis(750);
@@ -62,22 +70,42 @@ impl SegmentChunk {
     }
 }
 
+/// Works in rounds. A table that no source supplies is skipped for the rest of the round, which ends
+/// when the other tables are complete, or have had [`MAX_RETRY_DELAY`].
 pub(crate) async fn run_fetcher(context: Arc<Context>, copy: Arc<LocalCopy>) {
-    let (mut backoff, mut search) = (Backoff::new(MAX_RETRY_DELAY), SourceSearch::default());
+    let (mut backoff, mut last_search) = (Backoff::new(MAX_RETRY_DELAY), SourceSearch::default());
+    let mut failed_searches: BTreeMap<TableId, SourceSearch> = BTreeMap::new();
+    let (mut skipped_tables, mut failure_time) = (BTreeSet::new(), Instant::now());
     'rows: loop {
-        let (request, class, candidates) =
-            copy.wait_until(|state| plan_fetch(&context, copy.home, state).into()).await;
+        let plan_next =
+            |state: &CopyState| match plan_fetch(&context, copy.home, state, &skipped_tables) {
+                None if skipped_tables.is_empty() => Readiness::Pending,
+                plan => Readiness::Ready(plan),
+            };
+        let Some((request, class, candidates)) = copy.wait_until(plan_next).await else {
+            failed_searches.retain(|table, _| skipped_tables.contains(table));
+            skipped_tables.clear();
+            backoff.wait_for_retry().await;
+            continue;
+        };
+        let mut search =
+            failed_searches.remove(&request.table).unwrap_or_else(|| last_search.clone());
         for source in search.list_sources(&context, copy.home, &candidates) {
             match fetch_rows(&context, &copy, source, &request, class).await {
                 Ok(()) => {
-                    search.record_success(source);
+                    last_search.record_success(source);
                     backoff.reset_delay();
+                    if failure_time.elapsed() > MAX_RETRY_DELAY {
+                        skipped_tables.clear();
+                    }
                     continue 'rows;
                 }
                 Err(error) => tracing::debug!(%error, ?source, "cannot fetch missing rows"),
             }
         }
-        backoff.wait_for_retry().await;
+        failed_searches.insert(request.table, search);
+        skipped_tables.insert(request.table);
+        failure_time = Instant::now();
     }
 }
 
@@ -99,8 +127,11 @@ fn plan_fetch(
     context: &Context,
     home: NodeId,
     state: &CopyState,
+    skipped_tables: &BTreeSet<TableId>,
 ) -> Option<(RowRequest, Class, Vec<NodeId>)> {
-    let incomplete = state.fragment.tables.iter().filter(|(_, table)| !table.missing.is_empty());
+    let tables = state.fragment.tables.iter();
+    let incomplete =
+        tables.filter(|(id, table)| !table.missing.is_empty() && !skipped_tables.contains(id));
     let (&table_id, table) = incomplete.min_by_key(|(_, table)| table.missing.count_ids())?;
     if context.space.is_full() {
         return None;
@@ -189,14 +220,30 @@ pub(crate) async fn download_segment(
     copy.segments.store_segment(content.into()).await
 }
 
+/// Returns whether the home reports that it no longer has `segment`.
+pub(crate) async fn is_removed_from_home(
+    context: &Context,
+    home: NodeId,
+    segment: &Segment,
+) -> bool {
+    let request = Request::ReadSegment { id: segment.id(), offset: segment.count_bytes() - 1 };
+    let reply =
+        context.call_peer::<SegmentChunk>(home, home, request, Class::Background, CALL_TIMEOUT);
+    reply.await.is_err_and(|error| error.state == SqlState::UNDEFINED_OBJECT)
+}
+
 pub(crate) fn read_segment_chunk(
     copy: &LocalCopy,
     id: SegmentId,
     offset: usize,
 ) -> Result<SegmentChunk> {
     let segment = copy.segments.find_segment(id).filter(|segment| offset < segment.count_bytes());
-    let segment = segment
-        .ok_or_else(|| create_refusal(format!("offset {offset} of segment {id} does not exist")))?;
+    let segment = segment.ok_or_else(|| {
+        Error::new(
+            SqlState::UNDEFINED_OBJECT,
+            format!("offset {offset} of segment {id} does not exist"),
+        )
+    })?;
     let segment_bytes = segment.count_bytes();
     let content = segment.read_range(offset..segment_bytes.min(offset + CHUNK_BYTES))?;
     let compressed = zstd::bulk::compress(&content, ZSTD_LEVEL).expect("zstd compresses any bytes");
@@ -217,24 +264,40 @@ pub(crate) async fn read_rows(copy: &LocalCopy, request: RowRequest) -> Result<P
     let stored = table.parts.get(table.find_part_index(row_id));
     let stored =
         stored.filter(|stored| stored.part.first_row_id <= row_id && gap.contains(&row_id));
-    let mut stored =
+    let stored =
         stored.ok_or_else(|| create_refusal(format!("this copy lacks row {row_id}")))?.clone();
     run_compute(move || {
         let span = get_span(&stored.part);
         if span.start < gap.start || span.end > gap.end {
-            stored = slice_part(&stored, row_id..gap.end.min(span.end))?;
+            return create_slice_image(&stored, row_id..gap.end.min(span.end));
         }
         Ok(PartImage::from_part(&stored))
     })
     .await
 }
 
-/// Returns the first rows of `stored` in `row_ids`, with the deleted ones whose values it still has.
+/// Returns the first rows of `stored` in `row_ids`.
+fn create_slice_image(stored: &StoredPart, row_ids: Range<u64>) -> Result<PartImage> {
+    let part = &stored.part;
+    let max_row_count = (SLICE_BYTES / count_stored_bytes(part).div_ceil(part.row_count()).max(1))
+        .min(MAX_SLICE_VALUE_COUNT / count_columns(part).max(1));
+    let mut id_count = (row_ids.end - row_ids.start).min(max_row_count.max(1) as u64);
+    loop {
+        let image =
+            PartImage::from_part(&slice_part(stored, row_ids.start..row_ids.start + id_count)?);
+        match &image.rows {
+            RowsReference::Inline(bytes) if bytes.len() > MAX_SLICE_BYTES && id_count > 1 => {
+                id_count = (id_count / bytes.len().div_ceil(SLICE_BYTES) as u64).max(1);
+            }
+            _ => return Ok(image),
+        }
+    }
+}
+
+/// Returns the rows of `stored` in `row_ids`, with the deleted ones whose values it still has.
 fn slice_part(stored: &StoredPart, row_ids: Range<u64>) -> Result<StoredPart> {
     let part = &stored.part;
-    let max_row_count = SLICE_BYTES / count_stored_bytes(part).div_ceil(part.row_count()).max(1);
-    let end_id = row_ids.end.min(row_ids.start + max_row_count.max(1) as u64);
-    let rows = part.count_rows_before(row_ids.start)..part.count_rows_before(end_id);
+    let rows = part.count_rows_before(row_ids.start)..part.count_rows_before(row_ids.end);
     let columns: Vec<usize> = (0..count_columns(part)).collect();
     let mut batch = part.read(&columns, rows.clone())?;
     let mut row_ids = Vec::from_iter(part.list_row_ids(rows.clone()));
@@ -243,4 +306,31 @@ fn slice_part(stored: &StoredPart, row_ids: Range<u64>) -> Result<StoredPart> {
         row_ids = live_rows.iter().map(|&row| row_ids[row as usize]).collect();
     }
     Ok(MergedRows { batch, row_ids }.fill_gaps())
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_segment::{Part, PartRows};
+    use cutwise_types::{Batch, Value, mix_bits};
+
+    use super::*;
+
+    #[test]
+    fn slice_of_rows_far_above_the_average_size_is_bounded() {
+        let create_row = |row: u64| {
+            let words =
+                (0..if row < 100 { 2000 } else { 0 }).map(|index| mix_bits(row << 20 | index));
+            [Value::Text(String::from_iter(words.map(|word| format!("{word:x}"))).as_str().into())]
+        };
+        let batch = Batch::from_rows(1, &Vec::from_iter((0..20_000).map(create_row)));
+        let rows = PartRows::Segment(Segment::open(Segment::encode(&batch)).unwrap());
+        let stored =
+            StoredPart { part: Part { first_row_id: 0, rows, deleted: None }, erased_row_count: 0 };
+        let image = create_slice_image(&stored, 1..20_000).unwrap();
+        assert!(
+            matches!(&image.rows, RowsReference::Inline(bytes) if bytes.len() <= MAX_SLICE_BYTES)
+        );
+        let slice = image.restore_part(&|_| None).unwrap().unwrap().part;
+        assert_eq!(slice.read(&[0], 0..1).unwrap().get_row(0), create_row(1));
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cutwise_disk::Disk;
 use cutwise_runtime::{PlantedFault, is_fault_planted, run_blocking};
 use cutwise_segment::SegmentId;
-use cutwise_types::{Error, Position, Result, SqlState};
+use cutwise_types::{Error, Position, Result, SqlState, TableId};
 
 use super::LocalCopy;
 use super::log_format::{
@@ -50,11 +50,52 @@ struct LogBatch {
     /// The fetched rows that become durable if there is a checkpoint.
     fetched_row_count: u64,
     entries: Vec<Arc<Entry>>,
+    /// The segments of the entries after `confirmed_sequence`.
+    pending_segment_ids: BTreeSet<SegmentId>,
     evidence: Option<Evidence>,
     condition: Option<Condition>,
     confirmed_sequence: u64,
     last_sequence: u64,
     generation: u64,
+}
+
+/// The segments that the log file may name.
+struct LoggedSegments {
+    table_segments: BTreeSet<(TableId, SegmentId)>,
+    /// Those of unconfirmed entries. Without one of them, a start discards all later entries.
+    pending_ids: BTreeSet<SegmentId>,
+}
+
+impl LoggedSegments {
+    fn from_state(state: &CopyState) -> Self {
+        let entries = state.pending.iter().map(|pending| &pending.entry);
+        let pending = Vec::from_iter(entries.flat_map(|entry| entry.list_table_segments()));
+        Self {
+            pending_ids: pending.iter().map(|&(_, id)| id).collect(),
+            table_segments: state.fragment.list_table_segments().chain(pending).collect(),
+        }
+    }
+
+    /// After a failure, the file may have any part of `batch`.
+    fn record_write(&mut self, batch: &LogBatch, has_succeeded: bool) {
+        if has_succeeded {
+            self.pending_ids.clear();
+            if batch.checkpoint.is_some() {
+                self.table_segments.clear();
+            }
+        }
+        self.pending_ids.extend(&batch.pending_segment_ids);
+        self.table_segments.extend(batch.checkpoint.iter().flat_map(Fragment::list_table_segments));
+        self.table_segments
+            .extend(batch.entries.iter().flat_map(|entry| entry.list_table_segments()));
+    }
+
+    /// Lists the segments that a start needs. It needs no row of a dropped table.
+    fn list_required_ids(&self, fragment: &Fragment) -> BTreeSet<SegmentId> {
+        let segments = self.table_segments.iter();
+        let kept = segments.filter(|(table, _)| !fragment.get_table(*table).is_dropped);
+        kept.map(|(_, id)| id).chain(&self.pending_ids).copied().collect()
+    }
 }
 
 impl LogState {
@@ -118,19 +159,32 @@ impl LogState {
     }
 }
 
-pub(crate) async fn run_log_writer(context: Arc<Context>, copy: Arc<LocalCopy>) {
+/// The call must precede every change to the loaded `copy`.
+pub(crate) fn run_log_writer(
+    context: Arc<Context>,
+    copy: Arc<LocalCopy>,
+) -> impl Future<Output = ()> {
+    let logged_segments = LoggedSegments::from_state(&copy.read_state());
+    write_batches(context, copy, logged_segments)
+}
+
+async fn write_batches(context: Arc<Context>, copy: Arc<LocalCopy>, mut logged: LoggedSegments) {
     loop {
         copy.wait_until(|state| (!state.log.is_synced() || has_finished_fetching(state)).into())
             .await;
         let batch = Arc::new(copy.update_state(take_batch));
         let (disk, name, written_batch) =
             (context.disk.clone(), get_log_name(copy.home), batch.clone());
-        let has_reserve = !context.space.is_full();
         let result = run_blocking(move || write_batch(&*disk, &name, &written_batch)).await;
-        if has_reserve && result.as_ref().is_err_and(|error| error.state == SqlState::DISK_FULL) {
-            context.space.release_reserve().await;
-            copy.update_state(|state| state.log.request_checkpoint());
-            continue;
+        logged.record_write(&batch, result.is_ok());
+        let is_full = result.as_ref().is_err_and(|error| error.state == SqlState::DISK_FULL);
+        if is_full {
+            context.space.report_failed_write();
+            if batch.checkpoint.is_none() {
+                // Unlike an append, a checkpoint may use the reserve.
+                copy.update_state(|state| state.log.request_checkpoint());
+                continue;
+            }
         }
         let has_failed = result.is_err();
         copy.update_state(|state| {
@@ -139,12 +193,13 @@ pub(crate) async fn run_log_writer(context: Arc<Context>, copy: Arc<LocalCopy>) 
                 state.handle_sync();
             }
         });
+        // If not even the reserve holds a checkpoint, the segments of a dropped table make room for it.
+        if is_full || !has_failed && batch.checkpoint.is_some() {
+            let required_ids = logged.list_required_ids(&copy.read_state().fragment);
+            remove_unused_segments(&copy, required_ids).await;
+        }
         if has_failed {
             tokio::time::sleep(RETRY_INTERVAL).await;
-        } else if let Some(checkpoint) = &batch.checkpoint {
-            let mut logged_ids: BTreeSet<_> = checkpoint.list_segment_ids().collect();
-            logged_ids.extend(batch.entries.iter().flat_map(|entry| entry.list_segment_ids()));
-            remove_unused_segments(&copy, logged_ids).await;
         }
     }
 }
@@ -175,6 +230,10 @@ fn take_batch(state: &mut CopyState) -> LogBatch {
         checkpoint: needs_checkpoint.then(|| state.fragment.clone()),
         fetched_row_count: log.unsynced_row_count,
         entries,
+        pending_segment_ids: writes
+            .clone()
+            .flat_map(|pending| pending.entry.list_segment_ids())
+            .collect(),
         evidence: needs_evidence.then_some(log.evidence),
         condition: needs_condition.then_some(log.condition),
         confirmed_sequence,
@@ -200,7 +259,7 @@ fn write_batch(disk: &dyn Disk, name: &str, batch: &LogBatch) -> Result<usize> {
         append_record(&mut output, &Record::Evidence(evidence));
     }
     if batch.checkpoint.is_some() {
-        disk.replace_file(name, &output)?;
+        disk.replace_essential_file(name, &output)?;
     } else {
         disk.append_to_file(name, &output)?;
         if !is_fault_planted(PlantedFault::SkippedSync) {

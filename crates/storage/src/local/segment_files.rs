@@ -16,6 +16,9 @@ use super::index_files::{parse_index_name, write_index};
 /// Keeps the file of a segment that the log does not reference yet.
 pub(crate) type HeldSegment = Arc<Segment>;
 
+/// A method of [`Disk`] that creates a file.
+pub(crate) type WriteFile = fn(&dyn Disk, &str, &[u8]) -> Result<()>;
+
 #[derive(Clone)]
 pub(crate) struct SegmentFiles {
     home: NodeId,
@@ -38,11 +41,10 @@ pub(crate) fn is_segment_name(home: NodeId, name: &str) -> bool {
     hash.is_some_and(|hash| name == get_segment_name(home, SegmentId(hash)))
 }
 
-/// Writes an encoded segment, and returns it backed by its file. `write_file` is a method of `disk`.
-/// Blocking.
+/// Writes an encoded segment, and returns it backed by its file. Blocking.
 pub(crate) fn write_segment(
     disk: &dyn Disk,
-    write_file: fn(&dyn Disk, &str, &[u8]) -> Result<()>,
+    write_file: WriteFile,
     home: NodeId,
     bytes: Bytes,
 ) -> Result<Segment> {
@@ -96,15 +98,19 @@ impl SegmentFiles {
 
     /// Verifies an encoded segment and makes it durable.
     pub async fn store_segment(&self, bytes: Bytes) -> Result<HeldSegment> {
+        self.store_segment_with(Disk::replace_file, bytes).await
+    }
+
+    /// As [`Self::store_segment`], with another method of the disk.
+    pub async fn store_segment_with(
+        &self,
+        write_file: WriteFile,
+        bytes: Bytes,
+    ) -> Result<HeldSegment> {
         let (files, guard) = (self.clone(), self.lock_files().await);
         run_blocking(move || {
             let _guard = guard;
-            Ok(files.register_segment(write_segment(
-                &*files.disk,
-                Disk::replace_file,
-                files.home,
-                bytes,
-            )?))
+            Ok(files.register_segment(write_segment(&*files.disk, write_file, files.home, bytes)?))
         })
         .await
     }

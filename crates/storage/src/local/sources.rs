@@ -10,7 +10,7 @@ use crate::context::Context;
 /// How many distant nodes one attempt asks.
 const DISTANT_SOURCE_COUNT: usize = 8;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct SourceSearch {
     last_source: Option<NodeId>,
     /// The attempts since the last success.

@@ -118,8 +118,9 @@ pub(crate) async fn stage_segment(
     if copy.update_state(|state| state.handle_stage_request(id)) {
         context.spawn_task(download_staged_segment(context.clone(), copy.clone(), id));
     }
-    let download =
-        copy.wait_until(|state| state.get_replica().staged.get(&id).cloned().flatten().into());
+    let download = copy.wait_until(|state| {
+        state.get_replica().staged.get(&id).and_then(|staged| staged.download.clone()).into()
+    });
     match timeout(STAGE_REPLY_INTERVAL, download).await {
         Ok(Ok(_)) => Ok(true),
         Ok(Err(error)) => {

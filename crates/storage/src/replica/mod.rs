@@ -16,16 +16,18 @@ use crate::Position;
 use crate::context::{Backoff, Context};
 use crate::divergence::{compare_with_successor, save_diverged_rows};
 use crate::local::LocalCopy;
+use crate::local::fetcher::is_removed_from_home;
 use crate::local::id_sets::download_set;
 use crate::local::sources::SourceSearch;
 use crate::local::state::{CopyState, Transfer};
-use crate::monitor::Readiness;
 use crate::protocol::Request;
 use crate::read_lease::renew_read_leases;
 use crate::survey::{MIN_COMPLETE_COPY_COUNT, inspect_replacements};
+use state::StagedSegment;
 
 /// A former candidate keeps its rows at least this long, because it is often chosen again.
 const OBSOLETE_CHECK_INTERVAL: Duration = Duration::from_secs(120);
+const STAGING_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// The size of a transfer that a pull allows time for.
 const EXPECTED_TRANSFER_BYTES: usize = 128 << 10;
@@ -36,7 +38,7 @@ pub(crate) async fn run_candidate(context: Arc<Context>, copy: Arc<LocalCopy>) {
         request_session(&context, &copy),
         follow_seal(&context, &copy),
         renew_read_leases(&context, &copy),
-        expire_staged_segments(&copy),
+        release_abandoned_segments(&context, &copy),
         discard_obsolete_rows(&context, &copy),
     );
 }
@@ -133,14 +135,23 @@ pub(crate) async fn pull_from_any_copy(
     false
 }
 
-async fn expire_staged_segments(copy: &LocalCopy) {
+/// The home removes the segments of a load that has failed, also if it has restarted.
+async fn release_abandoned_segments(context: &Context, copy: &LocalCopy) {
     loop {
-        copy.wait_until(|state| match state.get_replica().staging_expiry {
-            Some(expiry) if expiry <= Instant::now() => Readiness::Ready(()),
-            expiry => expiry.map_or(Readiness::Pending, Readiness::PendingUntil),
-        })
-        .await;
-        copy.update_state(CopyState::handle_staging_expiry);
+        copy.wait_until(|state| (!state.get_replica().staged.is_empty()).into()).await;
+        sleep(STAGING_POLL_INTERVAL).await;
+        let staged_segments = copy.read_state().get_replica().staged.clone();
+        for (id, StagedSegment { download, request_number, expiry }) in staged_segments {
+            let segment = download.and_then(Result::ok).map(Arc::unwrap_or_clone);
+            let is_abandoned = match segment {
+                _ if expiry <= Instant::now() => true,
+                Some(segment) => is_removed_from_home(context, copy.home, &segment).await,
+                None => false,
+            };
+            if is_abandoned {
+                copy.update_state(|state| state.handle_abandoned_segment(id, request_number));
+            }
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use crate::local::segment_files::HeldSegment;
 use crate::local::state::{CopyState, Role};
 use crate::protocol::{AppendRequest, SessionId};
 
-/// Staged segments are kept for this long after the home last asked for one.
+/// A staged segment is kept for at most this long after the home last asked for it.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
@@ -41,9 +41,17 @@ pub(crate) struct ReplicaState {
     pub home_synced_position: Position,
     /// Runs since the request of the last read lease that the home granted.
     pub read_lease: Option<Stopwatch>,
+    pub staged: BTreeMap<SegmentId, StagedSegment>,
+    stage_request_count: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct StagedSegment {
     /// `None` while the download is in progress.
-    pub staged: BTreeMap<SegmentId, Option<Result<HeldSegment>>>,
-    pub staging_expiry: Option<Instant>,
+    pub download: Option<Result<HeldSegment>>,
+    /// Identifies the home's last request for the segment.
+    pub request_number: u64,
+    pub expiry: Instant,
 }
 
 impl ReplicaState {
@@ -128,14 +136,20 @@ impl CopyState {
     /// Returns whether the download of the segment must start.
     pub fn handle_stage_request(&mut self, id: SegmentId) -> bool {
         let replica = self.get_replica_mut();
-        replica.staging_expiry = Some(Instant::now() + STAGING_TIMEOUT);
-        let is_new = !replica.staged.contains_key(&id);
-        replica.staged.entry(id).or_default();
+        replica.stage_request_count += 1;
+        let previous = replica.staged.remove(&id);
+        let is_new = previous.is_none();
+        let staged = StagedSegment {
+            download: previous.and_then(|staged| staged.download),
+            request_number: replica.stage_request_count,
+            expiry: Instant::now() + STAGING_TIMEOUT,
+        };
+        replica.staged.insert(id, staged);
         is_new
     }
 
     pub fn handle_stage_result(&mut self, id: SegmentId, result: Result<HeldSegment>) {
-        self.get_replica_mut().staged.entry(id).and_modify(|slot| *slot = Some(result));
+        self.get_replica_mut().staged.entry(id).and_modify(|staged| staged.download = Some(result));
     }
 
     /// The home has been told that the download failed, so its next request starts another.
@@ -143,10 +157,11 @@ impl CopyState {
         self.get_replica_mut().staged.remove(&id);
     }
 
-    pub fn handle_staging_expiry(&mut self) {
-        let replica = self.get_replica_mut();
-        replica.staging_expiry = None;
-        if !std::mem::take(&mut replica.staged).is_empty() {
+    /// Releases the segment, unless the home has asked for it again after `request_number`.
+    pub fn handle_abandoned_segment(&mut self, id: SegmentId, request_number: u64) {
+        let staged = &mut self.get_replica_mut().staged;
+        if staged.get(&id).is_some_and(|staged| staged.request_number == request_number) {
+            staged.remove(&id);
             self.log.request_checkpoint();
         }
     }

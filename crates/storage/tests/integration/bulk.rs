@@ -1,7 +1,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cutwise_storage::StagedRows;
+use cutwise_storage::{Disk, StagedRows};
 use cutwise_types::{Result, SqlState};
 use tokio::time::Instant;
 
@@ -77,4 +77,75 @@ async fn staged_keys_conflict_with_earlier_and_concurrent_rows_unless_those_are_
 
     commit_rows(&cluster, stage_keys(&cluster, 0..20_000).await.unwrap(), &[0]).await.unwrap();
     cluster.assert_keys(HOME, 0..20_001).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn candidate_releases_the_segments_of_an_abandoned_load_within_seconds() {
+    for does_home_restart in [false, true] {
+        let mut cluster = Cluster::start(2).await;
+        let kept_rows = stage_keys(&cluster, 0..20_000).await.unwrap();
+        let kept_bytes = cluster.get_disk(FIRST).count_bytes();
+        let abandoned_rows = stage_keys(&cluster, 20_000..40_000).await.unwrap();
+        if does_home_restart {
+            cluster.crash_node(HOME).await;
+            cluster.start_node(HOME).await;
+        }
+        drop(abandoned_rows);
+        sleep_milliseconds(5000).await;
+        let expected_bytes = if does_home_restart { 0 } else { kept_bytes };
+        assert!(cluster.get_disk(FIRST).count_bytes().abs_diff(expected_bytes) < 2000);
+        drop(kept_rows);
+    }
+}
+
+/// Stages rows that only `FIRST` has, and stops that node.
+async fn stage_on_crashing_candidate(cluster: &mut Cluster) -> StagedRows {
+    cluster.crash_node(SECOND).await;
+    let rows = stage_keys(cluster, 0..500_000).await.unwrap();
+    cluster.start_node(SECOND).await;
+    sleep_milliseconds(5000).await;
+    cluster.crash_node(FIRST).await;
+    rows
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_of_the_candidate_that_has_the_staged_rows_fails_no_write() {
+    for is_gathered in [true, false] {
+        let mut cluster = Cluster::start(3).await;
+        let rows = stage_on_crashing_candidate(&mut cluster).await;
+        let load = async {
+            if is_gathered {
+                cluster.get_store(HOME).gather_staged_rows(&[&rows]).await.unwrap();
+            }
+            commit_rows(&cluster, rows, &[]).await.unwrap();
+        };
+        let small_write = async {
+            sleep_milliseconds(1000).await;
+            let start_time = Instant::now();
+            cluster.insert_keys(-1..0).await.unwrap();
+            start_time.elapsed()
+        };
+        let ((), latency) = tokio::join!(load, small_write);
+        assert_eq!(latency < Duration::from_millis(100), is_gathered, "{latency:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_without_a_reachable_source_does_not_stop_the_fetch_of_a_larger_one() {
+    let mut cluster = Cluster::start_seeded(3, 0..30_000).await;
+    cluster.network.limit_rate(HOME, SECOND, 10_000.0);
+    let write = cluster.append_keys(OTHER_TABLE, 0..20_000).await.unwrap();
+    write.wait_for_acknowledgement().await.unwrap();
+    cluster.crash_node(HOME).await;
+    let disk = cluster.get_disk(FIRST);
+    let names = disk.list_files().unwrap().into_iter().filter(|name| name.ends_with(".segment"));
+    disk.damage_sector(
+        &names.min_by_key(|name| disk.read_file(name).unwrap().unwrap().len()).unwrap(),
+    );
+    cluster.network.limit_rate(HOME, SECOND, LINK_BYTES_PER_SECOND);
+    cluster.get_disk(HOME).restore_image(Default::default());
+    cluster.start_node(HOME).await;
+    sleep_milliseconds(10_000).await;
+    cluster.assert_keys(HOME, 0..30_000).await;
+    assert_eq!(cluster.get_status(HOME).tables[1].missing_row_count, 20_000);
 }

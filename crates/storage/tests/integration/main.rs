@@ -3,6 +3,7 @@
 mod bulk;
 mod cluster;
 mod data_loss;
+mod full_disks;
 mod key_indexes;
 mod membership;
 mod pins;
