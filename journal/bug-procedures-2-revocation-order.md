@@ -7,4 +7,4 @@
 - **Fix:** The manual and the command restart the revoked node first. Its neighbours accept the new key before they have the
   revocation list, so no link is refused. Letting the home skip a replica was rejected, since that could lose acknowledged writes.
 - **Cost and limits:** In the old order the neighbour still waits for the revoked node.
-- **Test:** `procedures_revocation_stops_queries.py`, with the new order.
+- **Test:** `procedures_revocation_stops_queries.py`, with the new order. The original script uses the old order, and still fails.

@@ -7,4 +7,4 @@ Found by the independent operations tester, a model.
 - **Fix:** appends and requests for votes carry the genesis fingerprint of the sender's log. A voter whose log has only the first entry declines
   another fingerprint. Recovery discards such a log if the node's files have changed, so a restart with corrected files suffices.
 - **Test:** `voters_with_different_initial_schemas_serve_at_most_one_of_them`.
-- **Cost:** a wire format change. A new cluster needs a majority of voters with equal files. A cluster that already diverged is not detected.
+- **Cost:** a wire format change. A new cluster needs more than a bare majority of voters with equal files: a tester saw a ring of 5 with two odd files wait until both were corrected. A cluster that already diverged is not detected.

@@ -58,6 +58,10 @@ impl SteadyClock {
             .restart_limit
             .filter(|(_, stopwatch)| stopwatch.get_elapsed_time() < SETTING_PERIOD);
         if wall_time <= restart_limit.map_or(time, extrapolate_time).saturating_add(MAX_STEP) {
+            // A clock that is not behind has been set, so a later step is a jump.
+            if wall_time >= time - MAX_STEP {
+                self.restart_limit = None;
+            }
             time = time.max(wall_time);
         } else {
             tracing::warn!(

@@ -157,12 +157,20 @@ async fn waiting_query_is_bound_again_only_for_the_views_that_it_reads() {
             format!("CREATE OR REPLACE VIEW {name} AS SELECT count(*) + {offset} AS n FROM small");
         cluster.run_sql(NodeId(1), &text).await.unwrap();
     };
+    // SQL refuses to replace a view while a node is cut off.
+    let replace_view = async |name: &str, offset: usize| {
+        let catalog = cluster.get_node(NodeId(1)).unwrap().catalog;
+        let mut view = catalog.get_snapshot().views[name].clone();
+        view.query_sql = format!("SELECT count(*) + {offset} AS n FROM small");
+        catalog.propose(CatalogChange::CreateView { view, or_replace: true }).await.unwrap();
+    };
     define_view("used", 1).await;
+    define_view("unused", 0).await;
     sleep(Duration::from_secs(1)).await;
     cluster.network.isolate_node(NodeId(4));
     let change_views = async {
         for offset in 0..30 {
-            define_view(&format!("unused_{offset}"), offset).await;
+            replace_view("unused", offset).await;
             sleep(Duration::from_millis(200)).await;
         }
         cluster.network.reconnect_node(NodeId(4));
@@ -174,11 +182,7 @@ async fn waiting_query_is_bound_again_only_for_the_views_that_it_reads() {
     cluster.network.isolate_node(NodeId(4));
     let change_view = async {
         sleep(Duration::from_secs(3)).await;
-        // SQL refuses this change while a node is cut off.
-        let catalog = cluster.get_node(NodeId(1)).unwrap().catalog;
-        let mut view = catalog.get_snapshot().views["used"].clone();
-        view.query_sql = view.query_sql.replace("+ 1", "+ 2");
-        catalog.propose(CatalogChange::CreateView { view, or_replace: true }).await.unwrap();
+        replace_view("used", 2).await;
         cluster.network.reconnect_node(NodeId(4));
     };
     tokio::join!(check_script(&cluster, "0: SELECT n FROM used => [2]"), change_view);

@@ -96,10 +96,14 @@ async fn revocation_reaches_a_transaction_that_changed_the_catalog() {
         "0: CREATE ROLE clerk NOACCESS PASSWORD 'first'; GRANT SELECT ON regions TO clerk => GRANT
          0: CREATE ROLE chief SUPERUSER PASSWORD 'first' => CREATE ROLE
          1@clerk: BEGIN; ALTER ROLE CURRENT_USER PASSWORD 'second'; SELECT * FROM regions => []
+         0: GRANT SELECT, DELETE ON counters TO clerk => GRANT
+         2@clerk: BEGIN; ALTER ROLE CURRENT_USER PASSWORD 'third' => ALTER ROLE
          2@chief: BEGIN; CREATE TABLE scratch (id INTEGER) => CREATE TABLE
          3@chief: BEGIN; CREATE ROLE deputy SUPERUSER PASSWORD 'first' => CREATE ROLE
          0: ALTER ROLE operator PASSWORD 'first'; REVOKE SELECT ON regions FROM clerk; ALTER ROLE chief NOACCESS => ALTER ROLE
          1@clerk: SELECT * FROM regions => 42501 lacks SELECT
+         0: REVOKE DELETE ON counters FROM clerk => REVOKE
+         2@clerk: DELETE FROM counters WHERE cutwise_node = current_node() => 42501 lacks DELETE
          2@chief: DELETE FROM counters WHERE cutwise_node = current_node() => 42501 not an administrator
          3@chief: COMMIT => 42501 not an administrator",
     )

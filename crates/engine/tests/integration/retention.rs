@@ -125,6 +125,21 @@ async fn jump_of_all_clocks_deletes_no_current_row_until_an_operator_confirms_it
 }
 
 #[tokio::test(start_paused = true)]
+async fn small_jump_of_all_clocks_soon_after_a_restart_deletes_no_current_row() {
+    let cluster = start_triangle(SCHEMA).await;
+    let insert = "INSERT INTO events VALUES (1, now() - INTERVAL '89 days')";
+    cluster.run_sql(NodeId(1), insert).await.unwrap();
+    sleep(EXPIRY_TIME).await;
+    cluster.start_node(NodeId(1)).await.unwrap();
+    sleep(EXPIRY_TIME).await;
+    for node in (0..3).map(NodeId) {
+        cluster.shift_wall_clock(node, 2 * MICROSECONDS_PER_DAY);
+    }
+    sleep(3 * EXPIRY_TIME).await;
+    check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "SELECT id FROM events => [1]")]
 async fn known_bug_small_jump_of_all_clocks_during_a_blackout_expires_rows_early() {
     let cluster = start_triangle(SCHEMA).await;
