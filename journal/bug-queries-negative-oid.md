@@ -11,3 +11,6 @@
 **Cost:** None.
 
 **Test:** `crates/differential/tests/slt/operand_conversion.slt`.
+
+**Open regression of this fix**, found by the independent tester of the fixes, a model: `(-1)::oid = -1` is false. PostgreSQL returns true, and
+7d8482e gave `22003`. `bind_oid` reinterprets only the cast's operand. Removing `reinterpret_as_unsigned` would restore the error. It has no test.
