@@ -33,6 +33,8 @@ pub(super) enum Request {
     ReceiveCatalog,
     /// Returns the receiver's catalog version if no node can have joined without the receiver.
     ConfirmNodeList,
+    /// Returns the time of the steady clock that limits row expiry.
+    ReadSteadyClock,
 }
 
 impl Node {
@@ -103,7 +105,9 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<Bytes> {
         Request::CheckEmpty => encode_message(&check_empty_fragments(node).await),
         Request::ReceiveCatalog => encode_message(&Result::<()>::Ok(())),
         Request::ConfirmNodeList => encode_message(&confirm_node_list(node)),
-        Request::ReadClock => encode_message(&Result::<i64>::Ok((node.config.wall_clock)())),
+        Request::ReadClock | Request::ReadSteadyClock => {
+            encode_message(&Result::<i64>::Ok((node.config.wall_clock)()))
+        }
     })
 }
 

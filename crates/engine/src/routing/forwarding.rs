@@ -181,7 +181,7 @@ impl Session {
                 StepReply::NewerCatalog(version) => {
                     drop(self.node.catalog.wait_for_version(version).await?)
                 }
-                StepReply::UnknownSession => {
+                StepReply::UnknownSession | StepReply::UnreadableHomes(_) => {
                     let message = "the node rolled the transaction back, after a restart, a \
                                    timeout or the termination of its session";
                     return Err(Error::new(SqlState::UNAVAILABLE, message).add_context(&context));
@@ -208,6 +208,7 @@ impl Session {
             statement_text: truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS).into(),
             settings: self.get_settings().list_overrides(),
             rollback_id: None,
+            readable_nodes: Default::default(),
             savepoint_ids: self
                 .transaction
                 .savepoints

@@ -11,7 +11,7 @@ use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_execution::is_binding_valid;
 use cutwise_sql::{OnConflict, Returning};
-use cutwise_types::{Error, Result, SqlState, TableId};
+use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 
 /// A remote session rolls back after this long without a message.
@@ -58,6 +58,8 @@ pub struct Step {
     /// Whether the transaction commits after `operation`.
     pub is_last: bool,
     pub operation: Operation,
+    /// The nodes that the statement saw as `is_readable`. Empty if it did not read `cutwise.nodes`.
+    pub readable_nodes: NodeSet,
 }
 
 /// Rows are encoded batches with every column of the table.
@@ -91,6 +93,8 @@ pub enum StepReply {
     NewerCatalog(u64),
     /// The remote session has ended, or the home has restarted.
     UnknownSession,
+    /// The step had no effect, because these of its `readable_nodes` became unreadable.
+    UnreadableHomes(NodeSet),
 }
 
 #[derive(Default, Serialize, Deserialize)]
