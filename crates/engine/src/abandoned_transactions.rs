@@ -1,6 +1,6 @@
 //! Ends the prepared transactions whose sessions have failed, were cancelled or are unreachable.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,29 +11,42 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::Node;
+use crate::lost_nodes::find_final_position;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The ids of the transactions that this node's sessions are committing.
-pub type CommittingTransactions = Arc<watch::Sender<BTreeSet<u64>>>;
+/// What this process knows of the transactions that its sessions commit, by id.
+pub type CommittingTransactions = Arc<watch::Sender<BTreeMap<u64, CommitState>>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CommitState {
+    Running,
+    /// The session has ended before it logged the rows, so the outcome needs no writable log.
+    EndedWithoutEntry,
+}
 
 /// Dropping it abandons the transaction `id`, unless that has ended.
 pub struct CommitRegistration {
     transactions: CommittingTransactions,
     pub id: u64,
+    /// Whether the transaction has proposed `Delegate`, and not yet logged its rows.
+    pub lacks_entry: bool,
 }
 
 impl CommitRegistration {
     pub fn new(node: &Node) -> Self {
         let (transactions, id) = (node.committing_transactions.clone(), node.catalog.generate_id());
-        transactions.send_if_modified(|ids| ids.insert(id));
-        Self { transactions, id }
+        transactions.send_modify(|states| states.extend([(id, CommitState::Running)]));
+        Self { transactions, id, lacks_entry: false }
     }
 }
 
 impl Drop for CommitRegistration {
     fn drop(&mut self) {
-        self.transactions.send_if_modified(|ids| ids.remove(&self.id));
+        self.transactions.send_modify(|states| {
+            states.remove(&self.id);
+            states.extend(self.lacks_entry.then_some((self.id, CommitState::EndedWithoutEntry)));
+        });
     }
 }
 
@@ -43,6 +56,12 @@ pub async fn resolve_abandoned_transactions(node: Node) {
     while snapshots.wait_for(|catalog| !catalog.prepared_transactions.is_empty()).await.is_ok() {
         registrations.mark_unchanged();
         let catalog = node.catalog.get_snapshot();
+        node.committing_transactions.send_if_modified(|states| {
+            states.retain(|id, state| {
+                *state == CommitState::Running || catalog.prepared_transactions.contains_key(id)
+            });
+            false
+        });
         let transactions = catalog.prepared_transactions.iter();
         let resolutions =
             transactions.map(|(&id, prepared)| resolve_transaction(&node, &catalog, id, prepared));
@@ -59,12 +78,14 @@ async fn resolve_transaction(
     id: u64,
     prepared: &PreparedTransaction,
 ) -> Result<()> {
-    let is_committed = if prepared.coordinator != node.get_id() {
-        find_remote_outcome(node, catalog, prepared).await?
-    } else if node.committing_transactions.borrow().contains(&id) {
-        None
-    } else {
-        Some(read_own_outcome(node, prepared).await?)
+    let state = node.committing_transactions.borrow().get(&id).copied();
+    let is_committed = match state {
+        _ if prepared.coordinator != node.get_id() => {
+            find_remote_outcome(node, catalog, prepared).await?
+        }
+        Some(CommitState::Running) => None,
+        Some(CommitState::EndedWithoutEntry) => Some(false),
+        None => Some(read_own_outcome(node, prepared).await?),
     };
     let step = match is_committed {
         Some(true) => TransactionStep::Commit,
@@ -95,8 +116,9 @@ async fn find_remote_outcome(
         Some(table) if catalog.get_candidates(home).contains(&node.get_id()) => {
             let pin = node.store.pin(home, &[table], None).await?;
             let has_marker = pin.snapshots[&table].count_live_rows() > 0;
-            // An entry that is only on the home's disk takes effect when the home returns.
-            (has_marker || catalog.recovery.lost_nodes.contains(home)).then_some(has_marker)
+            // An entry that is only on the home's disk takes effect when the home returns, unless
+            // it follows the final position.
+            (has_marker || find_final_position(catalog, home).is_some()).then_some(has_marker)
         }
         Some(_) => None,
     })

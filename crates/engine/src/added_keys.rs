@@ -8,6 +8,7 @@ use cutwise_types::{Error, Result, SqlState, TableSchema, Value, quote_identifie
 use crate::Session;
 use crate::bind_context::SessionContext;
 use crate::command::parse_request;
+use crate::lost_nodes::may_regain_writes;
 
 impl Session {
     pub(crate) async fn validate_primary_key(
@@ -53,9 +54,7 @@ impl Session {
         let catalog = self.node.catalog.get_snapshot();
         let Some(table) = catalog.get_table_by_id(table.id) else { return Ok(()) };
         for home in catalog.list_homes(table).intersection(&catalog.recovery.lost_nodes).iter() {
-            let position = catalog.seals.get(&home).and_then(|seal| seal.position);
-            let loss = catalog.recovery.possible_losses.get(&home);
-            if loss.is_some_and(|loss| loss.is_open_at(position.unwrap_or_default())) {
+            if may_regain_writes(&catalog, home) {
                 let message = format!(
                     "cannot add a primary key to \"{}\": the lost node {} may regain rows; start, \
                      replace or remove it first",

@@ -11,6 +11,7 @@ use cutwise_types::{
 };
 
 use crate::Session;
+use crate::abandoned_transactions::CommitRegistration;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::redefinitions::keeps_names;
 
@@ -133,9 +134,10 @@ impl Session {
     pub(crate) async fn append_writes(
         &mut self,
         staged_writes: Vec<StagedWrite>,
-        prepared: Option<&PreparedTransaction>,
+        prepared: Option<(&PreparedTransaction, &mut CommitRegistration)>,
         progress: &mut Progress,
     ) -> Result<()> {
+        let (prepared, registration) = prepared.unzip();
         let tables = Vec::from_iter(staged_writes.iter().map(|write| write.schema.id));
         self.wait_for_table_locks(&tables).await?;
         let retry_locks = self.transaction.retry_locks.as_ref();
@@ -182,6 +184,9 @@ impl Session {
         let replacements = self.node.table_locks.claim_replacements(&self.transaction.writes)?;
         progress.is_in_flight = prepared.is_none() || marker_table.is_some();
         let pending_write = guard.append().await?;
+        if let Some(registration) = registration {
+            registration.lacks_entry = false;
+        }
         replacements.confirm_append();
         drop((table_guards, self.transaction.retry_locks.take()));
         pending_write.wait_for_acknowledgement().await?;

@@ -88,9 +88,16 @@ impl Session {
         &mut self,
         deletes: Vec<Modification>,
     ) -> Result<StatementResult> {
+        let mut replacement_counts = Vec::new();
         for delete in &deletes {
             self.select_home(&delete.table, self.node.get_id())?;
-            self.delete_matching_rows(delete, false).await?;
+            replacement_counts.push(self.begin_replacement(delete).await?);
+        }
+        let plans = deletes.iter().map(|delete| delete.plan.clone()).collect();
+        let batches = self.evaluate_locally(plans).await?;
+        self.check_nodes_are_known()?;
+        for ((delete, rows), count) in deletes.iter().zip(batches).zip(replacement_counts) {
+            self.delete_rows(&delete.table, rows, count).await?;
         }
         Ok(StatementResult::from_tag("TRUNCATE TABLE"))
     }
@@ -201,10 +208,20 @@ impl Session {
     ) -> Result<Batch> {
         let replacement_count =
             if is_update { None } else { self.begin_replacement(modification).await? };
-        let mut rows = self.evaluate_source(modification.plan.clone()).await?;
-        self.check_earlier_writes(&modification.table)?;
+        let rows = self.evaluate_source(modification.plan.clone()).await?;
+        self.delete_rows(&modification.table, rows, replacement_count).await
+    }
+
+    /// The first column of `rows` has their ids. Returns the other columns.
+    async fn delete_rows(
+        &mut self,
+        table: &Arc<TableSchema>,
+        mut rows: Batch,
+        replacement_count: Option<u64>,
+    ) -> Result<Batch> {
+        self.check_earlier_writes(table)?;
         let row_ids = rows.columns.remove(0);
-        self.modify_writes(&modification.table, move |writes| {
+        self.modify_writes(table, move |writes| {
             writes.replacement_count = replacement_count.or(writes.replacement_count);
             writes
                 .delete_rows(row_ids.iter().filter_map(|row_id| Some(row_id.as_integer()? as u64)));

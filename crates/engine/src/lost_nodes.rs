@@ -4,11 +4,12 @@
 //! to lose data one at a time, so the declaration that another disk is the lost one settles that.
 //! If a fragment has lost a second disk, the declaration needs `FORCE`, and the catalog records it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot, RecoveryChange};
 use cutwise_storage::{LossRisk, SurvivingCopies};
-use cutwise_types::{Error, NodeId, NodeSet, Position, Result, SqlState};
+use cutwise_types::{Error, NodeId, NodeSet, Position, Result, SqlState, TableSchema};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -245,6 +246,35 @@ pub(crate) fn plan_final_seal(
             RecoveryChange::MoveSeal { seal_version: seal.version, position, holder }.apply_to(home)
         }
     }
+}
+
+/// Returns the last entry that the lost `home` can have acknowledged, unless a forced recovery may
+/// have left out later ones that a disk can bring back.
+pub(crate) fn find_final_position(catalog: &CatalogSnapshot, home: NodeId) -> Option<Position> {
+    let position = catalog.seals.get(&home)?.position?;
+    (catalog.recovery.lost_nodes.contains(home) && !may_regain_writes(catalog, home))
+        .then_some(position)
+}
+
+pub(crate) fn may_regain_writes(catalog: &CatalogSnapshot, lost_home: NodeId) -> bool {
+    let position = catalog.seals.get(&lost_home).and_then(|seal| seal.position);
+    let loss = catalog.recovery.possible_losses.get(&lost_home);
+    loss.is_some_and(|loss| loss.is_open_at(position.unwrap_or_default()))
+}
+
+/// Keeps the unconfirmed writes of a returning `node` from contradicting DDL that did not wait for it.
+pub(crate) async fn discard_conflicting_writes(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+) -> Result<()> {
+    let Some(position) = find_final_position(catalog, node.get_id()) else { return Ok(()) };
+    let is_settled = |table: &&Arc<TableSchema>| {
+        let mut transactions = catalog.prepared_transactions.values();
+        !catalog.dropped_tables.contains_key(&table.id)
+            && !transactions.any(|prepared| prepared.locks_name(&table.name, None))
+    };
+    let tables = catalog.tables.values().filter(is_settled).map(|table| (table.id, table.clone()));
+    node.store.discard_conflicting_entries(position, tables.collect()).await
 }
 
 /// Waits until the running neighbours of `homes` are readable, and returns a notice if they are not.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cutwise_algebra::Plan;
 use cutwise_execution::{
     CacheMode, QueryOptions, QueryPermit, QueryRequest, RowSummary, SnapshotOverlay,
-    are_definitions_current,
+    are_definitions_current, is_binding_valid,
 };
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
@@ -40,7 +40,7 @@ impl Session {
             self.claim_snapshot()?;
         }
         let batch = if reads_committed_table && self.transaction.writes.catalog.is_none() {
-            self.evaluate_in_mesh(query.plan, false).await?
+            self.evaluate_in_mesh(query.plan, self.transaction.has_run_ddl).await?
         } else {
             self.evaluate_plan(query.plan).await?
         };
@@ -77,69 +77,79 @@ impl Session {
             scan.homes.iter().all(|home| home == node) || scan.table >= FIRST_PROVISIONAL_TABLE_ID
         });
         if is_local && !plan.contains_operator(&|operator| matches!(operator, Plan::Marginals(_))) {
-            self.evaluate_locally(plan).await
+            Ok(self.evaluate_locally(vec![plan]).await?.remove(0))
         } else {
             self.evaluate_in_mesh(plan, !self.is_whole_transaction).await
         }
     }
 
     /// If `records_reads`, later DDL of the transaction can rely on the rows that `plan` has read.
-    async fn evaluate_in_mesh(&mut self, plan: Plan, records_reads: bool) -> Result<Batch> {
+    pub(crate) async fn evaluate_in_mesh(
+        &mut self,
+        plan: Plan,
+        records_reads: bool,
+    ) -> Result<Batch> {
         if let Some(home) = self.find_query_home(&plan) {
             let plan = self.inline_provisional_tables(plan).await?;
             return Box::pin(self.forward_query(home, plan)).await;
         }
         let scans =
             Vec::from_iter(plan.list_scans().iter().map(|scan| (scan.table, scan.homes.clone())));
-        self.wait_for_table_locks(&Vec::from_iter(scans.iter().map(|&(table, _)| table))).await?;
+        let tables = Vec::from_iter(scans.iter().map(|&(table, _)| table));
+        self.wait_for_table_locks(&tables).await?;
         let _permit = reserve_query_slot(&self.node)?;
         let homes = list_scanned_homes(&plan);
         self.add_loss_warning(&homes);
         let mut request = self.build_request(plan).await?;
         request.options.summarizes_rows = records_reads;
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
+        let (bound, view_names) = (request.catalog.clone(), request.view_names.clone());
         let query = Box::pin(self.node.executor.run_query(request));
         let output = tokio::select! {
             biased;
-            output = self.node.run_locked_query(&mut self.transaction.retry_locks, query) => output?,
+            output = self.node.run_locked_query(&mut self.transaction.retry_locks, query) => output,
             error = outage => return Err(error),
         };
+        let output = output.inspect_err(|error| {
+            let current = self.node.catalog.get_snapshot();
+            self.is_binding_outdated |= error.state == SqlState::SERIALIZATION_FAILURE
+                && !is_binding_valid(&bound, &current, &tables, &view_names);
+        })?;
         self.add_loss_warning(&homes);
         self.notices.extend(output.notices);
         for (table, homes) in scans.into_iter().filter(|_| records_reads) {
             for home in homes.iter() {
-                self.record_read(table, home, || output.row_summaries.get(&(table, home)).copied());
+                self.record_read(table, home, output.row_summaries.get(&(table, home)).copied());
             }
         }
         Ok(output.batch)
     }
 
-    async fn evaluate_locally(&mut self, plan: Plan) -> Result<Batch> {
-        let tables: Vec<TableId> = plan.list_scans().iter().map(|scan| scan.table).collect();
+    /// Evaluates all of `plans` on one snapshot.
+    pub(crate) async fn evaluate_locally(&mut self, plans: Vec<Plan>) -> Result<Vec<Batch>> {
+        let tables = Vec::from_iter(plans.iter().flat_map(Plan::list_scans).map(|scan| scan.table));
         let committed = self.read_committed_fragments(&tables).await?;
         self.record_local_reads(&committed);
         let context = self.build_local_context(&tables, &committed)?;
         let _cancellation = CancelOnDrop(context.is_cancelled.clone());
-        run_compute(move || Ok(execute_local(&plan, &context)?.batch)).await
+        let evaluate = move |plan: &Plan| Ok(execute_local(plan, &context)?.batch);
+        run_compute(move || plans.iter().map(evaluate).collect()).await
     }
 
     pub(crate) fn record_local_reads(&mut self, fragments: &BTreeMap<TableId, TableSnapshot>) {
         if !self.is_whole_transaction {
             for (&table, snapshot) in fragments {
-                self.record_read(table, self.node.get_id(), || RowSummary::from_snapshot(snapshot));
+                self.record_read(table, self.node.get_id(), RowSummary::from_snapshot(snapshot));
             }
         }
     }
 
-    fn record_read(
-        &mut self,
-        table: TableId,
-        home: NodeId,
-        summarize: impl FnOnce() -> Option<RowSummary>,
-    ) {
+    fn record_read(&mut self, table: TableId, home: NodeId, summary: Option<RowSummary>) {
         let (base, transaction) = (self.get_base_catalog(), &mut self.transaction);
-        let summary = transaction.read_fragments.entry((table, home));
-        summary.or_insert_with(|| summarize().unwrap_or_default());
+        let summary = summary.unwrap_or_default();
+        let recorded = transaction.read_fragments.entry((table, home)).or_insert(Some(summary));
+        recorded.take_if(|first| *first != summary);
+        transaction.started_nodes.entry(table).or_insert_with(|| base.list_started_nodes());
         let table_name = base.get_table_by_id(table).map(|table| &table.name);
         for name in self.bound_views.lock().iter().chain(table_name) {
             transaction.read_definitions.expect_relation(&base, name);

@@ -4,9 +4,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use cutwise_algebra::{AggregateCall, Plan, Scan};
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_execution::{RowSummaries, format_node_names};
-use cutwise_types::{Error, NodeSet, Result, SqlState, TableId, TableSchema};
+use cutwise_execution::{RowSummaries, RowSummary, format_node_names};
+use cutwise_expression::ColumnId;
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
 use tokio::time::{Instant, sleep};
 
 use crate::Session;
@@ -105,19 +107,8 @@ impl Session {
         version: u64,
     ) -> Result<()> {
         let (drained_nodes, summaries) = self.confirm_locks(redefinitions, version).await?;
-        let catalog = self.node.catalog.get_snapshot();
-        for (&(table, home), expected) in self.transaction.read_fragments.iter() {
-            if redefinitions.copied_tables.contains(&table)
-                && drained_nodes.contains(home)
-                && summaries.get(&(table, home)).copied().unwrap_or_default() != *expected
-            {
-                let message = format!(
-                    "a concurrent transaction wrote to \"{}\" on node {} after this one had read it",
-                    catalog.get_table_by_id(table).map_or("", |table| &table.name),
-                    catalog.topology.get_name(home)
-                );
-                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
-            }
+        for &table in &redefinitions.copied_tables {
+            self.check_copied_rows(table, &drained_nodes, &summaries).await?;
         }
         let changed = self.get_catalog();
         for table in redefinitions.keyed_tables.iter().filter_map(|&id| changed.get_table_by_id(id))
@@ -125,6 +116,48 @@ impl Session {
             self.validate_primary_key(table, &table.primary_key).await?;
         }
         Ok(())
+    }
+
+    /// Fails with 40001 unless `table` has the rows that the transaction has read. `summaries` describes
+    /// the fragments on `drained_nodes`.
+    async fn check_copied_rows(
+        &mut self,
+        table: TableId,
+        drained_nodes: &NodeSet,
+        summaries: &RowSummaries,
+    ) -> Result<()> {
+        let catalog = self.node.catalog.get_snapshot();
+        let Some(schema) = catalog.get_table_by_id(table) else { return Ok(()) };
+        let homes = catalog.list_homes(schema).intersection(&catalog.list_started_nodes());
+        let reads = &mut self.transaction.read_fragments;
+        for added_home in homes.difference(&self.transaction.started_nodes[&table]).iter() {
+            let recorded = reads.entry((table, added_home)).or_insert(Some(RowSummary::default()));
+            recorded.take_if(|summary| *summary != RowSummary::default());
+        }
+        let lost_homes = homes.difference(drained_nodes);
+        let lost_homes = NodeSet::from_iter(
+            lost_homes.iter().filter(|&home| reads.contains_key(&(table, home))),
+        );
+        if !lost_homes.is_empty() {
+            self.replay_ddl()?;
+            // Reads their replicas, and so records any difference from the earlier reads.
+            let scan = Plan::Scan(Scan { table, columns: Vec::new(), homes: lost_homes });
+            let plan = scan.aggregate(Vec::new(), vec![(ColumnId(0), AggregateCall::count_rows())]);
+            self.evaluate_in_mesh(plan, true).await?;
+        }
+        let is_changed = |&home: &NodeId| {
+            let current = summaries.get(&(table, home)).copied().unwrap_or_default();
+            self.transaction.read_fragments.get(&(table, home)).is_some_and(|recorded| {
+                recorded.is_none_or(|summary| drained_nodes.contains(home) && summary != current)
+            })
+        };
+        let Some(home) = homes.iter().find(is_changed) else { return Ok(()) };
+        let message = format!(
+            "a concurrent transaction wrote to \"{}\" on node {} after this one had read it",
+            schema.name,
+            catalog.topology.get_name(home)
+        );
+        Err(Error::new(SqlState::SERIALIZATION_FAILURE, message))
     }
 
     /// Returns the homes that have finished their writes to the validated tables, and their rows.

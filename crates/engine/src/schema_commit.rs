@@ -25,7 +25,7 @@ use crate::settings::UNAVAILABLE_TIMEOUT;
 impl Session {
     pub(crate) async fn commit_schema_changes(&mut self, progress: &mut Progress) -> Result<()> {
         self.check_read_definitions()?;
-        let registration = CommitRegistration::new(&self.node);
+        let mut registration = CommitRegistration::new(&self.node);
         let id = registration.id;
         let buffered_writes = self.transaction.writes.tables.clone();
         let staged_writes = self.stage_writes().await?;
@@ -45,6 +45,10 @@ impl Session {
         let is_delegated = writes.tables.keys().any(|&table| table < FIRST_PROVISIONAL_TABLE_ID);
         let locks = self.choose_locks(&redefinitions.names, is_delegated);
         self.wait_for_name_users(&redefinitions.names).await?;
+        if has_rows {
+            // A transaction whose rows must be refused takes no lock.
+            drop(self.node.begin_write().await?);
+        }
         let step = TransactionStep::Prepare { transaction, coordinator: self.node.get_id(), locks };
         let mut catalog = self.propose_after_conflicts(step.apply_to(id)).await?;
         self.transaction.prepared_id = Some(id);
@@ -55,6 +59,7 @@ impl Session {
             self.transaction.writes.tables = tables;
         }
         if is_delegated {
+            registration.lacks_entry = true;
             catalog = self.node.catalog.propose(TransactionStep::Delegate.apply_to(id)).await?;
         }
         if has_rows {
@@ -62,7 +67,8 @@ impl Session {
                 let message = "the transaction was rolled back while its node was unreachable";
                 Error::new(SqlState::SERIALIZATION_FAILURE, message)
             })?;
-            self.append_writes(staged_writes, Some(prepared), progress).await?;
+            self.append_writes(staged_writes, Some((prepared, &mut registration)), progress)
+                .await?;
         }
         if is_delegated {
             self.record_schema_commit(progress);

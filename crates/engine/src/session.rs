@@ -186,6 +186,13 @@ impl Session {
             && transaction.writes.is_empty();
         // A retry keeps what the request's earlier statements left in the transaction.
         let (settings, transaction_time) = (transaction.settings.clone(), transaction.start_time);
+        let reads = self.is_whole_transaction.then(|| {
+            (
+                transaction.read_fragments.clone(),
+                transaction.started_nodes.clone(),
+                transaction.read_definitions.clone(),
+            )
+        });
         let cursors =
             if self.is_whole_transaction { self.cursors.clone() } else { BTreeMap::new() };
         let mut attempt_count = 1;
@@ -198,7 +205,12 @@ impl Session {
                         && attempt_count < MAX_ATTEMPT_COUNT
                         && error.state == SqlState::SERIALIZATION_FAILURE =>
                 {
+                    let (read_fragments, started_nodes, read_definitions) =
+                        reads.clone().unwrap_or_default();
                     self.transaction = Transaction {
+                        read_fragments,
+                        started_nodes,
+                        read_definitions,
                         settings: settings.clone(),
                         start_time: transaction_time,
                         ..Transaction::default()
@@ -274,7 +286,7 @@ impl Session {
         let interruption = self.wait_for_interruption();
         let execution = self.bind_and_execute(command, parameters, is_retry);
         let mut outcome = match run_until_interrupted(interruption, Box::pin(execution)).await {
-            Err(error) => return Err(self.confirm_failed_retry(error).await),
+            Err(error) => return Err(self.confirm_retry_error(error).await),
             Ok(outcome) => outcome,
         };
         if let Outcome::Complete(StatementResult { rows: Some(rows), .. }) = &mut outcome {
@@ -287,24 +299,13 @@ impl Session {
         Ok(outcome)
     }
 
-    /// A retry reads unconfirmed rows. An error that their values may have caused waits for them.
-    async fn confirm_failed_retry(&mut self, error: Error) -> Error {
-        let locks = self.transaction.retry_locks.take();
-        // The classes of cardinality violations, data exceptions and constraint violations.
-        let depends_on_rows = matches!(error.state.0, [b'2', b'1'..=b'3', ..]);
-        if locks.is_none_or(|locks| locks.read_tables.is_empty()) || !depends_on_rows {
-            return error;
-        }
-        self.node.wait_for_pending_writes().await.err().unwrap_or(error)
-    }
-
     async fn bind_and_execute(
         &mut self,
         command: &Command,
         parameters: &[Parameter],
         is_retry: bool,
     ) -> Result<Outcome> {
-        let mut restart_count = 0;
+        let (mut restart_count, remaining_read_count) = (0, self.transaction.remaining_read_count);
         self.excluded_homes = NodeSet::new();
         let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
         loop {
@@ -334,6 +335,7 @@ impl Session {
                 None if self.is_binding_outdated && outcome.is_err() => {}
                 None => return outcome,
             }
+            self.transaction.remaining_read_count = remaining_read_count;
             restart_count += 1;
         }
     }
@@ -416,11 +418,7 @@ impl Session {
             Statement::Unlisten => StatementResult::from_tag("UNLISTEN"),
             Statement::DiscardAll => self.discard_state()?,
             write => {
-                return match self.execute_write(write, is_retry).await.map_err(convert_damage_error)
-                {
-                    Err(error) => Err(self.confirm_retry_error(error).await),
-                    outcome => outcome,
-                };
+                return self.execute_write(write, is_retry).await.map_err(convert_damage_error);
             }
         }))
     }
@@ -443,6 +441,14 @@ impl Session {
             self.transaction.retry_locks =
                 Some(self.node.table_locks.lock_for_retry(&statement).await);
         }
+        self.transaction.has_run_ddl |= !matches!(
+            statement,
+            Statement::CopyIn(_)
+                | Statement::Insert(_)
+                | Statement::Update(_)
+                | Statement::Delete(_)
+                | Statement::Truncate(_)
+        );
         Ok(Outcome::Complete(match statement {
             Statement::CopyIn(copy) => return Ok(Outcome::CopyIn(copy)),
             Statement::Insert(insert) => self.execute_insert(insert).await?,

@@ -178,14 +178,21 @@ impl Node {
 }
 
 impl Session {
-    /// Releases the locks of a retry that failed with `error`. It read unconfirmed rows, so an error
-    /// that depends on rows is returned only after their confirmation.
-    pub(crate) async fn confirm_retry_error(&mut self, error: Error) -> Error {
+    /// Releases the locks of a retry that logs no entry after the unconfirmed rows that it has read,
+    /// and waits for their confirmation.
+    pub(crate) async fn release_retry_locks(&mut self) -> Result<()> {
         let has_read =
             self.transaction.retry_locks.take().is_some_and(|locks| !locks.read_tables.is_empty());
-        if has_read && matches!(&error.state.as_str()[..2], "21" | "22" | "23") {
-            return self.node.wait_for_pending_writes().await.err().unwrap_or(error);
+        if has_read { self.node.wait_for_pending_writes().await } else { Ok(()) }
+    }
+
+    /// Returns `error` of a retry, once any unconfirmed rows that may have caused it are confirmed.
+    pub(crate) async fn confirm_retry_error(&mut self, error: Error) -> Error {
+        // The classes of cardinality violations, data exceptions and constraint violations.
+        if matches!(error.state.0, [b'2', b'1'..=b'3', ..]) {
+            return self.release_retry_locks().await.err().unwrap_or(error);
         }
+        self.transaction.retry_locks = None;
         error
     }
 }

@@ -5,9 +5,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cutwise_execution::RowSummary;
 use cutwise_sql::{IsolationLevel, TransactionModes};
 use cutwise_storage::BulkLoad;
-use cutwise_types::{Error, Result, SqlState, TableId, TableSchema};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::SharedReservation;
@@ -43,9 +44,13 @@ pub struct Transaction {
     pub routed: Option<RoutedTransaction>,
     pub bulk_loads: BTreeMap<TableId, BulkLoad>,
     pub retry_locks: Option<RetryLocks>,
-    /// The first read of each fragment by a write, or by any statement after DDL. A rollback to a
-    /// savepoint keeps it, because the client may have the rows.
-    pub read_fragments: cutwise_execution::RowSummaries,
+    /// Whether a DDL statement has run, even one that had no effect or was rolled back.
+    pub has_run_ddl: bool,
+    /// The rows of each fragment that a write has read, or any statement after DDL. `None` if two reads
+    /// differed. A rollback to a savepoint keeps it, because the client may have the rows.
+    pub read_fragments: BTreeMap<(TableId, NodeId), Option<RowSummary>>,
+    /// The started nodes at the first of those reads, for each table. It omitted any other home.
+    pub started_nodes: BTreeMap<TableId, NodeSet>,
     /// Expects the definitions that those tables and their views had at that read. It has no changes.
     pub read_definitions: cutwise_catalog::SchemaTransaction,
     /// Set once the commit has prepared the transaction in the catalog.
@@ -115,6 +120,9 @@ impl Session {
                 .detach_temporary_tables()
                 .await
                 .inspect_err(|_| self.roll_back_transaction())?;
+            if self.transaction.writes.tables.is_empty() {
+                self.release_retry_locks().await.inspect_err(|_| self.roll_back_transaction())?;
+            }
             self.commit_routed_writes().await.inspect_err(|_| self.roll_back_transaction())?;
             let propagation =
                 self.commit_transaction().await.inspect_err(|_| self.roll_back_transaction())?;

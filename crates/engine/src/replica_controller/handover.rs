@@ -9,6 +9,7 @@ use cutwise_types::{NodeId, NodeSet, Result};
 use tokio::time::Instant;
 
 use super::{Controller, IsWaiting, OUTAGE_DELAY, is_lost};
+use crate::lost_nodes::discard_conflicting_writes;
 use crate::membership::finish_joining;
 
 /// The nodes whose reads of this node's fragment the catalog has revoked under a seal.
@@ -53,6 +54,7 @@ impl Controller {
         if catalog.is_joining(home) {
             finish_joining(&self.node, catalog, home).await?;
         }
+        discard_conflicting_writes(&self.node, catalog).await?;
         let status = self.node.store.get_handover_status();
         // A home that lacked writes would have forked its log.
         if let Some(loss) = catalog.recovery.possible_losses.get(&home)

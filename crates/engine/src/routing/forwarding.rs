@@ -146,7 +146,7 @@ impl Session {
         is_last: bool,
     ) -> Result<StepOutput> {
         // Waiting for another node must not block this node's writers.
-        self.transaction.retry_locks = None;
+        self.release_retry_locks().await?;
         let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
         let context = self.describe_routed_write(home, &operation);
         if self.get_routed_home().is_none() {

@@ -6,6 +6,7 @@ pub(crate) mod reader;
 mod recovery;
 mod replicator;
 pub(crate) mod state;
+mod unconfirmed;
 pub(crate) mod witness;
 
 use std::collections::BTreeSet;

@@ -213,6 +213,17 @@ impl CopyState {
         }
     }
 
+    /// Discards the pending entries after `position`, and removes them from the log.
+    pub fn discard_pending_entries(&mut self, position: Position) {
+        self.pending.retain(|pending| pending.position <= position);
+        self.latest.set(None);
+        self.log.request_checkpoint();
+    }
+
+    pub fn has_discarded_entries_in_log(&self) -> bool {
+        self.log.synced_sequence > self.get_last_position().sequence
+    }
+
     pub fn discard_segment(&mut self, table: TableId, id: SegmentId) {
         self.fragment.get_table_mut(table).discard_segment(id);
         self.segments.unregister_segment(id);

@@ -1,0 +1,104 @@
+//! The entries of a lost home that reached no replica before its fragment was sealed.
+//!
+//! They were not acknowledged, and DDL does not wait for a home that is declared lost. So they may
+//! take effect when the home returns only if they fit the schema that it finds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_runtime::run_compute;
+use cutwise_types::{Position, Result, TableId, TableSchema};
+
+use super::state::HomePhase;
+use crate::Store;
+use crate::divergence::save_diverged_rows;
+use crate::fragment::Fragment;
+use crate::fragment::keys::check_primary_key;
+use crate::local::state::CopyState;
+
+impl Store {
+    /// Discards the entries after `sealed_position` that an earlier process left unconfirmed, unless
+    /// they change only `tables` and keep their primary keys. It must precede the lift of the seal.
+    ///
+    /// The rows are saved as diverged, because a replica with an old disk may have confirmed them.
+    pub async fn discard_conflicting_entries(
+        &self,
+        sealed_position: Position,
+        tables: BTreeMap<TableId, Arc<TableSchema>>,
+    ) -> Result<()> {
+        let context = self.get_context();
+        let copy = self.open_copy(context.node);
+        let Some(suffix) = LogSuffix::find(&copy.read_state(), sealed_position)? else {
+            return Ok(());
+        };
+        let (position, lineage) = (suffix.latest.position, suffix.sealed.describe_lineage());
+        if !run_compute(move || Ok(suffix.fits_tables(&tables))).await? {
+            save_diverged_rows(context, &copy, position, &lineage).await?;
+            tracing::warn!(
+                entry_count = position.sequence - sealed_position.sequence,
+                "discarding unacknowledged writes that conflict with a later schema change"
+            );
+            copy.update_state(|state| {
+                if is_recovering(state) && state.get_last_position() == position {
+                    state.discard_pending_entries(sealed_position);
+                }
+            });
+        }
+        let is_logged = copy.read_state().has_discarded_entries_in_log();
+        if is_logged { copy.wait_for_sync().await } else { Ok(()) }
+    }
+}
+
+/// In any other phase, a session may have read the pending entries or wait for them.
+fn is_recovering(state: &CopyState) -> bool {
+    state.get_home().get_phase() == HomePhase::Recovering
+}
+
+struct LogSuffix {
+    sealed: Fragment,
+    latest: Fragment,
+    changed_tables: Vec<TableId>,
+}
+
+impl LogSuffix {
+    /// Returns `None` if the log lacks `sealed_position`, or has a confirmed entry after it.
+    fn find(state: &CopyState, sealed_position: Position) -> Result<Option<Self>> {
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            state.pending.iter().partition(|pending| pending.position <= sealed_position);
+        let sealed = earlier.iter().try_fold(state.fragment.clone(), |fragment, pending| {
+            fragment.apply_entry(&pending.entry, &|id| state.segments.find_segment(id))
+        })?;
+        if !is_recovering(state) || sealed.position != sealed_position {
+            return Ok(None);
+        }
+        let latest = state.get_latest_fragment()?;
+        let is_changed =
+            |&id: &TableId| later.iter().any(|pending| pending.entry.changes_any_table(&[id]));
+        let changed_tables = latest.tables.keys().copied().filter(is_changed).collect();
+        Ok(Some(Self { sealed, latest, changed_tables }))
+    }
+
+    /// CPU-bound.
+    fn fits_tables(&self, tables: &BTreeMap<TableId, Arc<TableSchema>>) -> bool {
+        let mut schemas = self.changed_tables.iter().map(|id| tables.get(id));
+        schemas.all(|schema| schema.is_some_and(|schema| self.keeps_primary_key(schema)))
+    }
+
+    /// A row that cannot be read counts as a violation.
+    fn keeps_primary_key(&self, schema: &TableSchema) -> bool {
+        let table = self.latest.get_table(schema.id);
+        let (parts, first_row_id) =
+            (table.create_snapshot().parts, self.sealed.get_table(schema.id).next_row_id);
+        let first_index = parts.partition_point(|part| part.first_row_id < first_row_id);
+        if schema.primary_key.is_empty() || first_index == parts.len() {
+            return true;
+        }
+        let has_no_null = parts[first_index..].iter().all(|part| {
+            let keys = part.read_live(&schema.primary_key, 0..part.row_count());
+            keys.is_ok_and(|keys| keys.columns.iter().all(|column| column.count_nulls() == 0))
+        });
+        has_no_null
+            && table.missing.is_empty()
+            && check_primary_key(schema, &parts, first_index).is_ok()
+    }
+}
