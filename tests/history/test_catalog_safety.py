@@ -174,7 +174,9 @@ def test_detects_missing_final_read():
     ("object_name", "fault", "expected"),
     [
         ("role_0", Fault("partition", ["c"], 1.9, 20), set()),
-        ("role_0", Fault("pause", ["c"], 1.9, 10), set()),
+        ("role_0", Fault("pause", ["c"], 1.9, 10), {"access"}),
+        ("role_0", Fault("pause", ["b", "d"], 1.9, 10), set()),
+        ("view_0", Fault("partition", ["c"], 1.9, 20), {"catalog"}),
         ("role_0", Fault("kill", ["b", "d"], 1.9, 20), set()),
         ("role_0", Fault("kill", ["b"], 1.9, 20), {"access"}),
         ("role_0", Fault("older_disk", ["c"], 1.9, 10), {"access"}),

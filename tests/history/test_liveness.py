@@ -69,17 +69,18 @@ def test_classifies_spilling_query(history, status, rows, expected):
 
 
 @pytest.mark.parametrize(
-    ("start", "is_burst", "status", "expected"),
+    ("start", "is_burst", "statuses", "expected"),
     [
-        (10, True, "53000", set()),
-        (10, True, "57014", {"overload"}),
-        (122, False, "57P03", set()),
-        (130, False, "57P03", {"permanent_loss"}),
-        (130, False, "ok", set()),
+        (10, True, ["ok", "53000"], set()),
+        (10, True, ["53000"], {"overload"}),
+        (10, True, ["ok", "57014"], {"overload"}),
+        (122, False, ["57P03"], set()),
+        (130, False, ["57P03"], {"permanent_loss"}),
+        (130, False, ["ok"], set()),
     ],
 )
-def test_classifies_failed_query(history, start, is_burst, status, expected):
-    history.queries.append(
+def test_classifies_failed_query(history, start, is_burst, statuses, expected):
+    history.queries.extend(
         Query(
             node="a",
             kind="join",
@@ -90,6 +91,7 @@ def test_classifies_failed_query(history, start, is_burst, status, expected):
             is_burst=is_burst,
             status=status,
         )
+        for status in statuses
     )
     assert get_violated_claims(history) == expected
 

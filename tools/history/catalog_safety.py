@@ -20,7 +20,7 @@ def is_cut_off(
 ) -> bool:
     """Returns whether faults separated the nodes of `change` and `read` from one until the other.
 
-    A restart of the reading node does not count, because a node must catch up before it answers.
+    A restart or pause of the reading node does not count, because it must catch up before it answers.
     """
     excluded: set[str] = set()
     for fault in faults:
@@ -33,8 +33,6 @@ def is_cut_off(
             excluded.update(
                 graph.keys() - fault.nodes if read.node in fault.nodes else fault.nodes
             )
-        elif fault.kind == "pause":
-            excluded.update(set(fault.nodes) - {change.node})
         elif fault.kind in OUTAGE_KINDS:
             excluded.update(set(fault.nodes) - {change.node, read.node})
     return change.node not in find_reachable_nodes(graph, read.node, excluded)
@@ -90,8 +88,9 @@ class CatalogChecker:
             if change.status == SUCCESS and change.end < read.start
         ]
         kind = get_object_kind(read.object_name)
-        # An answer from a table has pinned every fragment, so no fault excuses an old version.
-        is_answer = kind == "table" and read.status == SUCCESS
+        # No fault excuses an old version in an answer: that of a table has pinned every fragment,
+        # and a view is redefined only under a lock on every node.
+        is_answer = kind != "role" and read.status == SUCCESS
         oldest = max(
             (
                 change.version

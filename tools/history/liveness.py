@@ -82,6 +82,8 @@ class LivenessChecker:
         for query in self.burst:
             if query.status != SUCCESS and not query.status.startswith("53"):
                 yield Violation("overload", f"{query}: {query.message}")
+        if self.burst and all(query.status != SUCCESS for query in self.burst):
+            yield Violation("overload", "no query of the burst was answered")
         for query in self.queries_after_loss:
             if query.status != SUCCESS:
                 yield Violation("permanent_loss", f"{query}: {query.message}")
