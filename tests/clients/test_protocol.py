@@ -6,6 +6,7 @@ The expected replies are PostgreSQL's. Under `scripts/with-postgres` they are ch
 import os
 import socket
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -106,6 +107,14 @@ CASES = {
             f"Q|{COUNT}",
         ],
         "INSERT 0 1, COMMIT, INSERT 0 1, 34000, ready I, (1), SELECT 1, ready I",
+    ),
+    "ROLLBACK TO closes its own portal": (
+        [
+            "Q|BEGIN; SAVEPOINT a",
+            *["P||ROLLBACK TO a", "B|p|", "E|p|0"] * 2,
+            "S",
+        ],
+        "BEGIN, SAVEPOINT, ready T, ROLLBACK, ROLLBACK, ready T",
     ),
     "portal name is unique": ([f"P||{SERIES}", "B|p|", "B|p|", "S"], "42P03, ready I"),
     "portal ends with its transaction": (
@@ -248,18 +257,51 @@ CASES = {
 }
 
 
+def exchange_steps(connection, steps, ready_count=1):
+    with socket.socket(fileno=os.dup(connection.fileno())) as client:
+        client.settimeout(60)
+        client.sendall(b"".join(map(encode_step, steps)))
+        replies = []
+        with client.makefile("rb") as stream:
+            while ", ".join(replies).count("ready") < ready_count:
+                replies += filter(None, [read_reply(stream)])
+    return replies
+
+
 @pytest.mark.parametrize("name", CASES)
 def test_replies_are_those_of_postgresql(dsn, name):
     steps, expected = CASES[name]
     for server_dsn in filter(None, [os.environ.get("POSTGRES_DSN"), dsn]):
         connection = psycopg.connect(server_dsn, sslmode="disable", autocommit=True)
         connection.execute("DROP TABLE IF EXISTS wire; CREATE TABLE wire (id integer)")
-        with socket.socket(fileno=os.dup(connection.fileno())) as client:
-            client.settimeout(60)
-            client.sendall(b"".join(map(encode_step, steps)))
-            replies = []
-            with client.makefile("rb") as stream:
-                while ", ".join(replies).count("ready") < expected.count("ready"):
-                    replies += filter(None, [read_reply(stream)])
+        replies = exchange_steps(connection, steps, expected.count("ready"))
         connection.close()
         assert ", ".join(replies) == expected, server_dsn
+
+
+@pytest.mark.parametrize("last_step", ["H", "C|P"])
+def test_single_statement_is_retried_despite_a_step_before_sync(dsn, last_step):
+    update = "UPDATE wire SET id = id + 1 WHERE cutwise_node = current_node()"
+
+    def run_updates(_):
+        with psycopg.connect(dsn, sslmode="disable", autocommit=True) as connection:
+            steps = [*list_steps(update), last_step, "S"]
+            for _ in range(25):
+                assert exchange_steps(connection, steps) == ["UPDATE 1", "ready I"]
+
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        connection.execute("DROP TABLE IF EXISTS wire")
+        connection.execute("CREATE TABLE wire AS SELECT 0 AS id")
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(run_updates, range(4)))
+
+
+@pytest.mark.xfail(raises=psycopg.OperationalError, strict=True)
+def test_known_bug_bind_signals_a_session(dsn):
+    with (
+        psycopg.connect(dsn, sslmode="disable", autocommit=True) as connection,
+        psycopg.connect(dsn, autocommit=True) as target,
+    ):
+        query = f"SELECT pg_terminate_backend({target.info.backend_pid})"
+        exchange_steps(connection, [f"P||{query}", "B||", "C|P", "S"])
+        target.execute("SELECT 1")

@@ -36,10 +36,7 @@ impl Session {
     ) -> Result<CopyOut> {
         let columns = query.columns.clone();
         let batches = match self.find_streamable_table(&query.plan) {
-            Some(table) => {
-                self.claim_snapshot()?;
-                self.stream_fragment(query.plan, table).await?
-            }
+            Some(table) => self.stream_fragment(query.plan, table).await?,
             None => {
                 // The closure keeps the result's memory reserved until the stream is dropped.
                 let rows = Arc::new(self.run_query(query).await?);

@@ -34,16 +34,12 @@ impl Session {
     pub(crate) async fn run_query(&mut self, query: Query) -> Result<ResultSet> {
         // Even a query of this node's fragment goes through the executor, which reads a replica
         // while the fragment is catching up.
-        let reads_committed_table =
-            query.plan.list_scans().iter().any(|scan| scan.table < FIRST_PROVISIONAL_TABLE_ID);
-        if reads_committed_table {
-            self.claim_snapshot()?;
-        }
-        let batch = if reads_committed_table && self.transaction.writes.catalog.is_none() {
-            self.evaluate_in_mesh(query.plan, self.transaction.has_run_ddl).await?
-        } else {
-            self.evaluate_plan(query.plan).await?
-        };
+        let batch =
+            if reads_committed_table(&query.plan) && self.transaction.writes.catalog.is_none() {
+                self.evaluate_in_mesh(query.plan, self.transaction.has_run_ddl).await?
+            } else {
+                self.evaluate_plan(query.plan).await?
+            };
         self.hold_rows(query.columns, batch)
     }
 
@@ -53,6 +49,9 @@ impl Session {
         is_analyze: bool,
     ) -> Result<StatementResult> {
         self.authorize_estimates(&query.plan)?;
+        if is_analyze && reads_committed_table(&query.plan) {
+            self.claim_snapshot()?;
+        }
         let _permit = reserve_query_slot(&self.node)?;
         let request = self.build_request(query.plan).await?;
         let lines = self.node.executor.explain_query(request, is_analyze).await?;
@@ -89,6 +88,9 @@ impl Session {
         plan: Plan,
         records_reads: bool,
     ) -> Result<Batch> {
+        if reads_committed_table(&plan) {
+            self.claim_snapshot()?;
+        }
         if let Some(home) = self.find_query_home(&plan) {
             let plan = self.inline_provisional_tables(plan).await?;
             return Box::pin(self.forward_query(home, plan)).await;
@@ -182,6 +184,9 @@ impl Session {
     ) -> Result<BTreeMap<TableId, TableSnapshot>> {
         let tables: Vec<_> =
             tables.iter().copied().filter(|&table| table < FIRST_PROVISIONAL_TABLE_ID).collect();
+        if !tables.is_empty() {
+            self.claim_snapshot()?;
+        }
         self.wait_for_table_locks(&tables).await?;
         if self.transaction.retry_locks.is_some() {
             self.wait_for_own_tables(&tables).await;
@@ -301,6 +306,10 @@ impl Session {
         let _cancellation = CancelOnDrop(context.is_cancelled.clone());
         run_compute(move || inline_scans(plan, &context, &mut 0)).await
     }
+}
+
+fn reads_committed_table(plan: &Plan) -> bool {
+    plan.list_scans().iter().any(|scan| scan.table < FIRST_PROVISIONAL_TABLE_ID)
 }
 
 /// Replaces the scans of the tables of `context` with their rows, and adds to `value_count`.

@@ -22,7 +22,7 @@ use crate::login::Login;
 use crate::prepared::PreparedStatements;
 use crate::readable_nodes::NodeSelection;
 use crate::result::check_local_times;
-use crate::routing::Binding;
+use crate::routing::{Binding, check_reply_size};
 use crate::settings::{
     CLIENT_MIN_MESSAGES, REPORTED_NAMES, SEND_TIMEOUT, STATEMENT_TIMEOUT, Settings,
     UNAVAILABLE_TIMEOUT,
@@ -292,6 +292,9 @@ impl Session {
         if let Outcome::Complete(StatementResult { rows: Some(rows), .. }) = &mut outcome {
             rows.time_zone = self.get_time_zone();
             check_local_times(&rows.batch, &rows.columns, &rows.time_zone)?;
+            if self.routed_binding.is_some() {
+                check_reply_size(rows.batch.clone()).await?;
+            }
         }
         if command.ends_transaction() || (is_last && matches!(outcome, Outcome::Complete(_))) {
             self.attempt_implicit_commit().await?;

@@ -290,7 +290,7 @@ impl Session {
         Ok(StatementResult::from_tag("SET"))
     }
 
-    /// Is called before each statement that reads a committed table.
+    /// Is called before each snapshot of committed tables.
     pub(crate) fn claim_snapshot(&mut self) -> Result<()> {
         if let Some(count) = &mut self.transaction.remaining_read_count {
             let feature = "a second statement that reads tables under REPEATABLE READ";

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use cutwise_expression::Expr;
+use cutwise_runtime::check_cancellation;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::OnConflict;
 use cutwise_storage::create_duplicate_key_error;
@@ -84,6 +85,7 @@ fn update_existing_rows(
     let (mut written_rows, mut written_keys) = (Vec::new(), KeySet::default());
     let mut replaced_rows = ReplacedRows::new();
     for (row, key) in list_keys(&proposed.select_columns(key_columns)).enumerate() {
+        check_cancellation()?;
         if written_keys.contains_key(&key) {
             let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
             return Err(Error::new(SqlState::CARDINALITY_VIOLATION, message));
@@ -133,5 +135,35 @@ impl KeySet {
         if !self.contains_key(&key) {
             self.0.insert_unique(key.hash, key, |key| key.hash);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::Ordering;
+
+    use cutwise_runtime::{get_cancellation_flag, run_compute};
+    use cutwise_types::{TableId, TableSchema};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn cancellation_stops_the_updates() {
+        let mut writes = TableWrites::new(Arc::new(TableSchema {
+            id: TableId(1),
+            name: "meters".into(),
+            columns: Vec::new(),
+            primary_key: vec![0],
+            foreign_keys: Vec::new(),
+            pinned_nodes: None,
+            retention: None,
+        }));
+        let result = run_compute(move || {
+            get_cancellation_flag().store(true, Ordering::Relaxed);
+            let rows = Batch::from_rows(1, &[[Value::Integer(1)]]);
+            Ok(update_existing_rows(&mut writes, &TableSnapshot::default(), &rows, &[], &[]).err())
+        });
+        assert_eq!(result.await.unwrap().map(|error| error.state), Some(SqlState::CANCELLED));
     }
 }

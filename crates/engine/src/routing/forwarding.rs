@@ -3,6 +3,7 @@
 use cutwise_algebra::Plan;
 use cutwise_encoding::{decode_batch, encode_batch};
 use cutwise_runtime::{run_blocking, run_compute_unless};
+use cutwise_transport::MAX_MESSAGE_BYTES;
 use cutwise_types::{Batch, Error, NodeId, Result, SqlState, TableId, truncate_text};
 
 use super::channel::Channel;
@@ -17,6 +18,8 @@ const MAX_INLINE_BYTES: usize = 4096;
 const COPY_CHUNK_BYTES: usize = 1 << 20;
 /// Bounds the memory of the rows of one operation.
 const MAX_COMPRESSION_RATIO: usize = 16;
+/// Leaves room for the notices in a reply.
+const MAX_REPLY_ROW_BYTES: usize = MAX_MESSAGE_BYTES - (1 << 20);
 
 pub struct RoutedTransaction {
     channel: Channel,
@@ -39,6 +42,24 @@ pub async fn encode_rows(rows: Batch) -> Vec<u8> {
         true => encode_batch(&rows),
         false => run_blocking(move || encode_batch(&rows)).await,
     }
+}
+
+/// Fails with 54000 unless `rows` fit the reply to a step.
+pub async fn check_reply_size(rows: Batch) -> Result<()> {
+    let is_small = rows.estimate_bytes() <= MAX_INLINE_BYTES;
+    run_compute_unless(is_small, move || {
+        if rows.count_referenced_bytes() <= MAX_REPLY_ROW_BYTES / 2
+            || encode_batch(&rows).len() <= MAX_REPLY_ROW_BYTES
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "the result of a statement on another home exceeds {MAX_REPLY_ROW_BYTES} bytes; \
+             connect to that node"
+        );
+        Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
+    })
+    .await
 }
 
 pub(super) async fn decode_rows(bytes: Vec<u8>) -> Result<Batch> {

@@ -10,6 +10,6 @@ mod protocol;
 mod remote_session;
 mod service;
 
-pub use self::forwarding::{RoutedTransaction, encode_rows};
+pub use self::forwarding::{RoutedTransaction, check_reply_size, encode_rows};
 pub use self::protocol::{Binding, Operation};
 pub use self::service::serve_routed_writes;

@@ -130,3 +130,25 @@ async fn routed_write_is_applied_at_most_once_under_faults() {
     }
     assert!(states.contains(&None) && states.contains(&Some(SqlState::OUTCOME_UNKNOWN)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn result_above_the_message_limit_is_refused_before_the_commit() {
+    let hashes = Vec::from_iter((0..100).map(|index| format!("sqrt(id + 0.{index:02}1::float8)")));
+    let script = format!(
+        "1: INSERT INTO counters SELECT generate_series(1, 240000) => INSERT 0 240000
+         0: DELETE FROM counters WHERE cutwise_node = 's001' RETURNING {} => 54000
+         0: SELECT count(*) FROM counters => [240000]",
+        hashes.join(", ")
+    );
+    crate::harness::check_on_new_cluster(&script).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "in the transaction that bulk-loads it")]
+async fn known_bug_large_routed_insert_cannot_be_read_in_its_block() {
+    crate::harness::check_on_new_cluster(
+        "0: BEGIN; INSERT INTO regions (cutwise_node, name) SELECT 's001', repeat('x', 1000) || n FROM generate_series(1, 20000) AS n => INSERT 0 20000
+         0: SELECT count(*) FROM regions => [20000]",
+    )
+    .await;
+}

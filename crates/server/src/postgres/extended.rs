@@ -145,7 +145,9 @@ impl Connection {
         let mut portal = self.portals.remove(&name).ok_or_else(|| create_portal_error(&name))?;
         let max_row_count = usize::try_from(message.max_rows).ok().filter(|&count| count > 0);
         self.execute_portal(&mut portal, max_row_count.unwrap_or(usize::MAX)).await?;
-        self.portals.insert(name, portal);
+        if !portal.statement.command.as_ref().is_some_and(|command| command.ends_transaction()) {
+            self.portals.insert(name, portal);
+        }
         Ok(())
     }
 

@@ -132,9 +132,20 @@ impl MessageReader {
         }
     }
 
-    /// Whether a `Sync` message has already arrived and is next.
+    /// Whether a `Sync` has already arrived, and follows only `Flush` and `Close` messages, which
+    /// cannot fail.
     pub fn is_sync_next(&self) -> bool {
-        self.buffer.first() == Some(&b'S')
+        let mut remainder = &self.buffer[..];
+        while let Some((&[message_type @ (b'H' | b'C'), length @ ..], rest)) =
+            remainder.split_first_chunk::<5>()
+            && let Some(body_length) = (u32::from_be_bytes(length) as usize).checked_sub(4)
+            && let Some((body, rest)) = rest.split_at_checked(body_length)
+            && body_length < BUFFER_BYTES / 2
+            && is_well_formed(message_type, body)
+        {
+            remainder = rest;
+        }
+        remainder.first() == Some(&b'S')
     }
 
     /// Returns when the next message has begun to arrive.
