@@ -18,7 +18,7 @@ enum Kind {
     Numeric,
     Array,
     Interval,
-    /// An infinite or NaN `ExactFloat`.
+    /// An `ExactFloat` that is infinite, NaN or -0.
     NonFinite,
     Boolean,
     Integer,
@@ -34,7 +34,9 @@ const KINDS: [Kind; 10] = {
 
 fn get_kind(value: &Value) -> Kind {
     match value {
-        Value::ExactFloat(value) if value.is_finite() => Kind::ExactFloat,
+        Value::ExactFloat(value) if value.is_finite() && !value.is_negative_zero() => {
+            Kind::ExactFloat
+        }
         Value::ExactFloat(_) => Kind::NonFinite,
         Value::Numeric(_) => Kind::Numeric,
         Value::Array(_) => Kind::Array,

@@ -114,6 +114,8 @@ impl Node {
         if !self.catalog.get_snapshot().is_administrator(role) {
             for query in queries.iter_mut().filter(|query| !query.origin.is_plan_visible) {
                 query.planned = None;
+                // An overflow in a row that a view omits causes another attempt.
+                (query.measurements.attempt_count, query.measurements.rounds) = (0, 0.0);
             }
             for query in queries.iter_mut().filter(|query| *query.origin.role_name != *role) {
                 (query.origin.sql, query.planned) = (REDACTED_TEXT.into(), None);

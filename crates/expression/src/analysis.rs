@@ -1,6 +1,6 @@
 //! Conservative properties of expressions, on which the validity of plan rewrites depends.
 
-use cutwise_types::calendar::Infinity;
+use cutwise_types::calendar::{Infinity, MAX_DATE, MIN_DATE, MIN_TIMESTAMP};
 use cutwise_types::{DataType, TimeZone, Value};
 
 use crate::coerce::is_identity_cast;
@@ -50,22 +50,65 @@ impl Expr {
 
     /// Whether a call that [`Self::can_fail`] accepts fails for contrived arguments: its result may
     /// exceed the size limit of a value, or it computes with a time that may be at an end of the
-    /// calendar. A column that `is_trusted` holds no such time.
-    pub fn can_hit_limit(&self, is_trusted: &impl Fn(ColumnId) -> bool) -> bool {
+    /// calendar.
+    pub fn can_hit_limit(&self) -> bool {
         use Function::{Array, Cast, Datetime, Text, Zoned};
         let Some((function, arguments)) = self.as_call() else { return false };
-        let is_untrusted = |argument: &Self| {
-            !argument.is_constant() && !argument.as_column().is_some_and(is_trusted)
-        };
         let has_limit = match function {
-            Datetime(_) | Zoned(_) => arguments.iter().any(is_untrusted),
-            Cast => arguments[0].get_type().get_element_type().is_some(),
+            Cast | Zoned(ZonedFunction::Cast)
+                if arguments[0].get_type().get_element_type().is_some() =>
+            {
+                true
+            }
+            Datetime(_) | Zoned(_) => self.find_overflowing_time().is_some(),
             Text(function) => !function.has_bounded_result(),
             Array(function) => !function.has_bounded_result(),
             _ => false,
         };
         has_limit && !self.is_constant() && !self.can_fail()
-            || arguments.iter().any(|argument| argument.can_hit_limit(is_trusted))
+            || arguments.iter().any(Self::can_hit_limit)
+    }
+
+    /// Returns the same value in a form that [`Self::can_fail`], so that no rewrite evaluates it for
+    /// additional rows.
+    pub fn mark_fallible(self) -> Self {
+        let data_type = self.get_type().clone();
+        Self::call(Function::CheckLength, vec![self], data_type)
+    }
+
+    /// Applies [`Self::mark_fallible`] to the time in each call that fails at an end of the calendar.
+    pub fn mark_calendar_overflows(self) -> Self {
+        self.transform(&mut |mut part| {
+            if let (Some(index), Self::Call { arguments, .. }) =
+                (part.find_overflowing_time(), &mut part)
+            {
+                let time = arguments.remove(index);
+                arguments.insert(index, time.mark_fallible());
+            }
+            part
+        })
+    }
+
+    /// Returns the index of the date or timestamp for whose least or greatest finite value this
+    /// otherwise total call fails.
+    fn find_overflowing_time(&self) -> Option<usize> {
+        let (function @ (Function::Datetime(_) | Function::Zoned(_)), arguments) =
+            self.as_call()?
+        else {
+            return None;
+        };
+        let index = arguments.iter().position(|argument| argument.get_type().is_datetime())?;
+        let data_type = arguments[index].get_type();
+        let ends = match data_type {
+            DataType::Date => [MIN_DATE, MAX_DATE],
+            _ => [MIN_TIMESTAMP, i64::MAX - 1],
+        };
+        let fails_at = |end| {
+            let mut arguments = arguments.to_vec();
+            arguments[index] = Self::literal(Value::Integer(end), data_type.clone());
+            evaluate_constant(&Self::call(function, arguments, self.get_type().clone())).is_err()
+        };
+        (!self.is_constant() && !self.can_fail() && ends.into_iter().any(fails_at)).then_some(index)
     }
 
     /// Whether the outermost call succeeds for all values of its non-literal arguments.

@@ -132,6 +132,12 @@ pub fn is_identity_cast(source: &DataType, target: &DataType) -> bool {
     }
 }
 
+/// Whether [`Function::Cast`] reinterprets the sign bit, and so preserves neither value nor order.
+pub fn is_wrapping_cast(source: &DataType, target: &DataType) -> bool {
+    use DataType::{Integer, Oid, SmallInt};
+    matches!((source, target), (SmallInt | Integer, Oid) | (Oid, Integer))
+}
+
 /// The result type of `construct`, such as `UNION` or `CASE`. `None` is an unknown type.
 pub fn find_common_type<'a>(
     construct: &str,
@@ -143,6 +149,11 @@ pub fn find_common_type<'a>(
     };
     if types.iter().all(|&data_type| data_type == Some(common)) {
         return Ok(common.clone());
+    }
+    if types.contains(&Some(&DataType::Oid))
+        && types.iter().flatten().all(|known| known.is_integer())
+    {
+        return Ok(DataType::Oid);
     }
     for data_type in types.into_iter().flatten() {
         let is_same_category = get_category(data_type) == get_category(common);

@@ -23,6 +23,7 @@ pub enum Function {
     /// Converts the argument to the call's type, by the rules of an explicit cast.
     Cast,
     /// Converts text to the call's `VARCHAR(n)` type, with an error where `Cast` would truncate.
+    /// With its argument's own type, it returns that argument; see [`crate::Expr::mark_fallible`].
     CheckLength,
     /// Returns its float or `ExactFloat` argument, or raises SQLSTATE 22P01 if that is not finite.
     CheckFinite,

@@ -5,6 +5,7 @@ mod coerce;
 mod display;
 mod evaluate;
 mod expr;
+mod float_library;
 mod fold;
 mod function;
 mod memoize;
@@ -18,7 +19,9 @@ mod text_buffer;
 mod vector;
 mod zoned;
 
-pub use coerce::{Coercion, Operand, Resolver, can_coerce, find_common_type, is_identity_cast};
+pub use coerce::{
+    Coercion, Operand, Resolver, can_coerce, find_common_type, is_identity_cast, is_wrapping_cast,
+};
 pub use evaluate::{evaluate, evaluate_all, evaluate_constant, evaluate_predicate};
 pub use expr::{ColumnId, Expr, Field};
 pub use fold::fold_constants;

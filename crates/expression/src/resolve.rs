@@ -3,6 +3,7 @@
 use cutwise_types::{DataType, Error, Result, SqlState};
 
 use crate::coerce::{Category, get_category, is_preferred_type};
+use crate::float_library::build_fingerprint_argument;
 use crate::signature::{Overload, TypePattern, find_overloads};
 use crate::zoned::{build_call, is_zoned_cast};
 use crate::{
@@ -36,7 +37,8 @@ impl Resolver {
                 vec![Expr::predicate(function, arguments), Expr::null(result_type.clone()), value];
             return Ok(Expr::call(Function::Case, branches, result_type));
         }
-        let arguments = self.coerce_arguments(operands, &parameter_types)?;
+        let mut arguments = self.coerce_arguments(operands, &parameter_types)?;
+        arguments.extend(build_fingerprint_argument(function, &result_type));
         let call = build_call(function, arguments, result_type, &self.session_zone);
         Ok(negate_if(strip_negation(name).is_some(), call))
     }
@@ -106,6 +108,9 @@ pub fn resolve_signature(name: &str, types: &[Option<&DataType>]) -> Result<Sign
     if let Some(signature) = resolve_variadic(name, types)? {
         return Ok(signature);
     }
+    if types.contains(&Some(&DataType::Oid)) {
+        return resolve_with_oid(name, types);
+    }
     let mut candidates: Vec<Candidate> = find_overloads(strip_negation(name).unwrap_or(name))
         .filter_map(|(function, overload)| Candidate::instantiate(function, overload, types))
         .collect();
@@ -123,6 +128,33 @@ pub fn resolve_signature(name: &str, types: &[Option<&DataType>]) -> Result<Sign
             describe_failure(name, types, "is not unique"),
         )),
     }
+}
+
+/// An `oid` selects the overload of a `BIGINT`, but an integer that is compared with it becomes an `oid`.
+fn resolve_with_oid(name: &str, types: &[Option<&DataType>]) -> Result<Signature> {
+    let widened = types.iter().map(|&data_type| match data_type {
+        Some(DataType::Oid) => Some(&DataType::BigInt),
+        _ => data_type,
+    });
+    let mut signature = resolve_signature(name, &Vec::from_iter(widened))?;
+    let convert = |data_type: &mut DataType| match data_type {
+        DataType::BigInt => *data_type = DataType::Oid,
+        DataType::Array(element_type) if **element_type == DataType::BigInt => {
+            **element_type = DataType::Oid
+        }
+        _ => {}
+    };
+    use ArrayFunction::{Append, Position, Positions, Prepend, Remove, Replace};
+    if signature.function.is_comparison()
+        || matches!(
+            signature.function,
+            Function::IsNotDistinctFrom
+                | Function::Array(Append | Prepend | Position | Positions | Remove | Replace)
+        )
+    {
+        signature.parameter_types.iter_mut().chain([&mut signature.result_type]).for_each(convert);
+    }
+    Ok(signature)
 }
 
 fn is_operator(name: &str) -> bool {

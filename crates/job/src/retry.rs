@@ -170,8 +170,10 @@ impl RetryState {
                 std::mem::take(&mut feedback.allows_speculative_arithmetic)
                     || may_be_partial_sum && std::mem::take(&mut feedback.allows_eager_aggregation)
             }
-            // So may the row from whose infinite time a field was extracted.
-            SqlState::UNSUPPORTED => std::mem::take(&mut feedback.allows_speculative_arithmetic),
+            // So may the row from whose infinite time a field was extracted, or one with an invalid unit.
+            SqlState::UNSUPPORTED | SqlState::INVALID_PARAMETER => {
+                std::mem::take(&mut feedback.allows_speculative_arithmetic)
+            }
             // A product does not distribute over a sum with an infinite operand.
             SqlState::FLOATING_POINT_EXCEPTION => {
                 std::mem::take(&mut feedback.allows_eager_aggregation)

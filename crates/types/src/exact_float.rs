@@ -11,7 +11,8 @@ use crate::{Error, Result, SqlState};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ExactFloat {
-    /// The value `mantissa * 2^exponent`. Invariant: `mantissa` is odd, or both fields are zero.
+    /// The value `mantissa * 2^exponent`. Invariant: `mantissa` is odd, or this is
+    /// [`Self::ZERO`] or [`Self::NEGATIVE_ZERO`].
     Finite {
         mantissa: IBig,
         exponent: i32,
@@ -82,6 +83,11 @@ pub fn decompose_float(value: f64) -> (i64, i32) {
     (if value < 0.0 { -magnitude } else { magnitude }, biased_exponent.max(1) - 1075)
 }
 
+#[inline(always)]
+pub fn is_negative_zero(value: f64) -> bool {
+    value.to_bits() == (-0f64).to_bits()
+}
+
 pub fn create_float_overflow_error() -> Error {
     Error::new(SqlState::OUT_OF_RANGE, "value out of range: overflow")
 }
@@ -92,6 +98,8 @@ impl From<f64> for ExactFloat {
             Self::NotANumber
         } else if value.is_infinite() {
             Self::Infinite { is_negative: value < 0.0 }
+        } else if is_negative_zero(value) {
+            Self::NEGATIVE_ZERO
         } else {
             let (mantissa, exponent) = decompose_float(value);
             Self::new(mantissa.into(), exponent)
@@ -101,6 +109,8 @@ impl From<f64> for ExactFloat {
 
 impl ExactFloat {
     pub const ZERO: Self = Self::Finite { mantissa: IBig::ZERO, exponent: 0 };
+    /// As in IEEE 754, a sum is -0 only if all of its terms are. A product or quotient never is.
+    pub const NEGATIVE_ZERO: Self = Self::Finite { mantissa: IBig::ZERO, exponent: -1 };
 
     /// Returns `mantissa * 2^exponent`.
     pub fn new(mantissa: IBig, exponent: i32) -> Self {
@@ -117,6 +127,10 @@ impl ExactFloat {
         matches!(self, Self::Finite { .. })
     }
 
+    pub fn is_negative_zero(&self) -> bool {
+        *self == Self::NEGATIVE_ZERO
+    }
+
     /// The mantissa and exponent of a finite value.
     pub fn get_parts(&self) -> Option<(&IBig, i32)> {
         if let Self::Finite { mantissa, exponent } = self {
@@ -129,6 +143,7 @@ impl ExactFloat {
     /// The nearest double, which is infinite on overflow.
     pub fn round_to_double(&self) -> f64 {
         match self.get_parts() {
+            _ if self.is_negative_zero() => -0.0,
             Some((mantissa, exponent)) => {
                 FloatFormat::DOUBLE.round_ratio(mantissa, &IBig::ONE, exponent.into())
             }
@@ -138,12 +153,15 @@ impl ExactFloat {
 
     /// Rounds once to nearest, ties to even. Overflow of a finite value is an error.
     pub fn round(&self, format: FloatFormat) -> Result<f64> {
+        if self.is_negative_zero() {
+            return Ok(-0.0);
+        }
         self.divide(&Self::Finite { mantissa: IBig::ONE, exponent: 0 }, format)
     }
 
     /// Rounds the exact quotient as [`Self::round`] does.
     pub fn divide(&self, divisor: &Self, format: FloatFormat) -> Result<f64> {
-        if *divisor == Self::ZERO {
+        if divisor.get_class() == 0.0 {
             return Err(Error::division_by_zero());
         }
         let (Some(left), Some(right)) = (self.get_parts(), divisor.get_parts()) else {
@@ -179,6 +197,9 @@ impl Add for &ExactFloat {
         let (Some(left), Some(right)) = (self.get_parts(), other.get_parts()) else {
             return (self.get_class() + other.get_class()).into();
         };
+        if self.is_negative_zero() {
+            return other.clone();
+        }
         let exponent = left.1.min(right.1);
         let align = |parts: (&IBig, i32)| parts.0 << (parts.1 - exponent) as usize;
         ExactFloat::new(align(left) + align(right), exponent)
@@ -211,7 +232,7 @@ impl Neg for &ExactFloat {
 
     fn neg(self) -> ExactFloat {
         match self.get_parts() {
-            Some((mantissa, exponent)) => ExactFloat::Finite { mantissa: -mantissa, exponent },
+            Some((mantissa, exponent)) => ExactFloat::new(-mantissa, exponent),
             None => (-self.get_class()).into(),
         }
     }

@@ -30,7 +30,9 @@ pub use column::{Column, ColumnData, NULL_INDEX};
 pub use compare::{canonicalize_float, compare_floats, compare_rows, compare_texts};
 pub use data_type::DataType;
 pub use error::{Error, Result, SqlState};
-pub use exact_float::{ExactFloat, FloatFormat, create_float_overflow_error, decompose_float};
+pub use exact_float::{
+    ExactFloat, FloatFormat, create_float_overflow_error, decompose_float, is_negative_zero,
+};
 pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash_value, mix_bits};
 pub use identifiers::{NodeId, NodeSet, Position, TableId};
 pub use inline_text::{MAX_INLINE_LENGTH, NumberedTextBuilder, Text};

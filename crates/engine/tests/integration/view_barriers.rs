@@ -1,18 +1,29 @@
 //! A restricted role gets the same results and errors whatever rows its views omit.
 
+use std::collections::BTreeSet;
+
 use cutwise_engine::{Session, TestCluster};
 use cutwise_types::NodeId;
+use rand::SeedableRng;
 use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::harness::{build_ring, run_statement};
 
 const SCHEMA: &str = "
-    CREATE TABLE people (id INTEGER, region TEXT, salary INTEGER, note TEXT, leaves TIMESTAMP);
+    CREATE TABLE people (id INTEGER, region TEXT, salary INTEGER, note TEXT, leaves TIMESTAMP,
+        hired TIMESTAMP, paid TIMESTAMPTZ, retires DATE);
     CREATE TABLE regions (name TEXT) WITH (nodes = 's001');
     CREATE TABLE blocked (name TEXT) WITH (nodes = 's002');
     CREATE TABLE pairs (number INTEGER) WITH (nodes = 's003');";
+
+/// Their times are at the ends of the calendar.
+const OMITTED_ROWS: &str = ",
+    (9, 'south', 7300, 'hidden', 'infinity', '4714-11-24 BC', '4714-11-24 00:00+00 BC', '5874897-12-31'),
+    (9, 'south', 7300, 'hidden', 'infinity', '4714-11-24 BC', '294247-01-10 04:00+00', '5874897-12-31')";
+
+/// Every view has these columns too.
+const COMPUTED_COLUMNS: &str = "note::int AS note_number, date_trunc('year', hired) AS hire_year";
 
 /// Each has the rows of the region `north`, and omits those of `south`.
 const VIEWS: [&str; 7] = [
@@ -26,7 +37,16 @@ const VIEWS: [&str; 7] = [
 ];
 
 /// Integers that fail for the omitted rows, which have the salary 7300.
-const PROBES: [&str; 13] = [
+const PROBES: [&str; 22] = [
+    "CASE WHEN salary = 7300 THEN extract('foo' FROM hired) END",
+    "date_part('day', date_trunc('year', hired))",
+    "(date_trunc('month', hired) IS NULL)::int",
+    "CASE WHEN date_trunc('year', hired) > '2000-01-01' THEN 1 END",
+    "CASE WHEN paid::date > '2000-01-01' OR hired < paid THEN 1 END",
+    "date_part('hour', paid)",
+    "date_part('day', retires)",
+    "note_number",
+    "CASE WHEN hire_year > '2000-01-01' THEN 1 END",
     "note::int",
     "1 / (salary - 7300)",
     "salary * 400000",
@@ -65,10 +85,11 @@ async fn start_database(has_omitted_rows: bool) -> (TestCluster, Session) {
     let open_session = |node, role| cluster.get_node(NodeId(node)).unwrap().open_session(role);
     for node in 0..4 {
         let mut text = format!(
-            "INSERT INTO people VALUES ({node}, 'north', 500{node}, '{node}', '2030-01-01')"
+            "INSERT INTO people VALUES ({node}, 'north', 500{node}, '{node}', '2030-01-01',
+                '2020-01-01', '2025-01-01', '2040-01-01')"
         );
         if has_omitted_rows {
-            text += &", (9, 'south', 7300, 'hidden', 'infinity')".repeat(50);
+            text += &OMITTED_ROWS.repeat(25);
         }
         open_session(node, TestCluster::USER).run_sql(&text).await.unwrap();
     }
@@ -79,7 +100,10 @@ async fn start_database(has_omitted_rows: bool) -> (TestCluster, Session) {
         "CREATE ROLE clerk NOACCESS PASSWORD 'first'; GRANT SELECT ON pairs TO clerk".to_owned(),
     ];
     statements.extend(VIEWS.iter().enumerate().map(|(index, query)| {
-        format!("CREATE VIEW v{index} AS {query}; GRANT SELECT ON v{index} TO clerk")
+        format!(
+            "CREATE VIEW v{index} AS SELECT *, {COMPUTED_COLUMNS} FROM ({query}) q;
+            GRANT SELECT ON v{index} TO clerk"
+        )
     }));
     for text in statements {
         open_session(0, TestCluster::USER).run_sql(&text).await.unwrap();
@@ -92,13 +116,22 @@ async fn start_database(has_omitted_rows: bool) -> (TestCluster, Session) {
 async fn results_and_errors_do_not_depend_on_omitted_rows() {
     let mut databases = [start_database(false).await, start_database(true).await];
     let (rng, mut differences) = (&mut ChaCha8Rng::seed_from_u64(1), Vec::new());
-    for _ in 0..800 {
-        let view = format!("v{}", rng.random_range(0..VIEWS.len()));
-        let text = QUERIES.choose(rng).unwrap().replace("{view}", &view);
-        let text = text.replace("{probe}", PROBES.choose(rng).unwrap());
+    // A query without a probe runs on every view, and any other with each probe on four views.
+    let mut texts = BTreeSet::new();
+    for query in QUERIES {
+        for probe in PROBES {
+            for index in rand::seq::index::sample(rng, VIEWS.len(), 4) {
+                texts.insert(
+                    query.replace("{view}", &format!("v{index}")).replace("{probe}", probe),
+                );
+            }
+        }
+    }
+    for text in texts {
+        let zone = ["UTC", "Europe/Berlin", "America/Havana"].choose(rng).unwrap();
+        let text = format!("DEALLOCATE ALL; SET TIME ZONE '{zone}'; {text}");
         let mut outcomes = Vec::new();
         for (_, session) in &mut databases {
-            session.run_sql("DEALLOCATE ALL").await.unwrap();
             outcomes.push(run_statement(session, &text).await);
         }
         assert!(outcomes[0].starts_with('['), "{text}: {}", outcomes[0]);
@@ -107,4 +140,12 @@ async fn results_and_errors_do_not_depend_on_omitted_rows() {
         }
     }
     assert!(differences.is_empty(), "{differences:#?}");
+    let overflow = "SELECT sum(CASE WHEN salary = 7300 THEN 2147483647 ELSE 0 END + id) FROM v1";
+    let log = "SELECT attempt_count, rounds FROM cutwise.queries WHERE query LIKE 'SELECT sum%2147483647%'";
+    let mut records = Vec::new();
+    for (_, session) in &mut databases {
+        session.run_sql(overflow).await.unwrap();
+        records.push(run_statement(session, log).await);
+    }
+    assert!(records[0].contains('0') && records[0] == records[1], "{records:?}");
 }

@@ -145,10 +145,16 @@ fn compute_numeric(operator: Function, left: &Numeric, right: &Numeric) -> Resul
 }
 
 fn compute_exact_float(operator: Function, left: &Value, right: &Value) -> Result<Value> {
+    // A sum times a row count stands for repeated terms, so it keeps the sign of -0.
+    let has_row_count =
+        [left, right].iter().any(|factor| matches!(factor, Value::Integer(_) | Value::Numeric(_)));
     let (left, right) = (convert_to_exact_float(left)?, convert_to_exact_float(right)?);
     Ok(Value::ExactFloat(match operator {
         Add => &left + &right,
         Subtract => &left - &right,
+        Multiply if has_row_count && (left.is_negative_zero() || right.is_negative_zero()) => {
+            cutwise_types::ExactFloat::NEGATIVE_ZERO
+        }
         Multiply => &left * &right,
         _ => return Err(Error::internal(format!("operator {operator} has no exact result"))),
     }))

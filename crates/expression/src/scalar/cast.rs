@@ -101,6 +101,12 @@ pub fn cast_value(
                 None => numeric,
             })
         }
+        (&Value::Integer(bits), _) if crate::is_wrapping_cast(source, target) => {
+            Value::Integer(match target {
+                DataType::Oid => (bits as u32).into(),
+                _ => (bits as i32).into(),
+            })
+        }
         _ if target.is_integer() => check_integer(convert_to_integer(value), target)?,
         _ if source == target => value.clone(),
         _ => return Err(create_error()),

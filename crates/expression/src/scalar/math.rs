@@ -105,7 +105,7 @@ fn apply_to_float(function: MathFunction, value: f64) -> Result<Option<Value>> {
 
 /// PostgreSQL calls the C library, as the other methods of `f64` do. `f64::cbrt` and a linked
 /// `cbrt` symbol both resolve to Rust's own implementation, whose last digit can differ.
-fn compute_cube_root(value: f64) -> Result<f64> {
+pub fn compute_cube_root(value: f64) -> Result<f64> {
     type CubeRoot = Option<extern "C" fn(f64) -> f64>;
     static CUBE_ROOT: LazyLock<CubeRoot> = LazyLock::new(|| {
         // SAFETY: `dlsym` returns null or the address of the C function `double cbrt(double)`.

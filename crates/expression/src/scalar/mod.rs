@@ -110,6 +110,9 @@ impl<'a> Call<'a> {
             (Cast, [value]) => {
                 cast_value(value, self.get_argument_type(0), self.result_type, &TimeZone::UTC)
             }
+            (CheckLength, [value]) if self.get_argument_type(0) == self.result_type => {
+                Ok(value.clone())
+            }
             (CheckLength, [value]) => cast::check_length(value, self.result_type),
             (HashBucket, [keys @ .., Value::Integer(bucket_count)]) => {
                 Ok(Value::Integer(select_bucket(cutwise_types::hash_row(keys), *bucket_count)))

@@ -73,7 +73,7 @@ fn apply_to_inputs(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Resul
     {
         return Ok(Datum::Scalar(Value::Null));
     }
-    if call.function == Function::Cast
+    if matches!(call.function, Function::Cast | Function::CheckLength)
         && is_identity_cast(call.get_argument_type(0), call.result_type)
     {
         return Ok(inputs[0].clone());

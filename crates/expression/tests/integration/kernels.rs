@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::cases::{CallShape, list_shapes};
 
-fn draw_row(shape: &CallShape, rng: &mut ChaCha8Rng) -> Vec<Value> {
+pub fn draw_row(shape: &CallShape, rng: &mut ChaCha8Rng) -> Vec<Value> {
     let arguments = shape.draw_arguments(rng).into_iter().zip(shape.types.iter().flatten());
     arguments
         .map(|(text, data_type)| {

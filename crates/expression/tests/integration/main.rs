@@ -7,3 +7,4 @@ mod kernels;
 mod postgresql;
 mod resources;
 mod samples;
+mod totality;

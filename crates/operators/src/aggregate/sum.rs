@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use cutwise_types::simd::{fold_slice, map_pairs, map_slice, test_any};
 use cutwise_types::{
     Column, ColumnData, DataType, ExactFloat, Numeric, Result, Value, decompose_float,
+    is_negative_zero,
 };
 use dashu_base::BitTest;
 
@@ -44,6 +45,22 @@ impl SumAccumulator {
         group_count: usize,
         values: &Column,
     ) -> Result<()> {
+        if let Some(is_other) = mark_all_but_negative_zeros(values) {
+            // A fixed-point sum has no -0.
+            let mut other_groups = Vec::new();
+            for (&group, &is_other) in groups.iter().zip(&is_other) {
+                match is_other {
+                    true => other_groups.push(group),
+                    false => self
+                        .remainders
+                        .add_sum(group, ExactSum::Float(ExactFloat::NEGATIVE_ZERO))?,
+                }
+            }
+            if other_groups.is_empty() {
+                return Ok(());
+            }
+            return self.add_values(&other_groups, group_count, &values.filter(&is_other));
+        }
         let values = match &values.data {
             ColumnData::Integer(values) => {
                 return self.add_decimals(groups, group_count, values, 0);
@@ -237,6 +254,23 @@ impl SumAccumulator {
             |row| ExactSum::Float(values[row].clone()),
             &mut self.remainders,
         )
+    }
+}
+
+/// Returns whether each of `values` differs from -0, or `None` if all do.
+fn mark_all_but_negative_zeros(values: &Column) -> Option<Vec<bool>> {
+    let is_other = |value: &Value| match value {
+        Value::Float(value) => !is_negative_zero(*value),
+        _ => !value.as_exact_float().is_some_and(ExactFloat::is_negative_zero),
+    };
+    match &values.data {
+        ColumnData::Float(values) if test_any(values, is_negative_zero) => {
+            Some(map_slice(values, |value| !is_negative_zero(value)))
+        }
+        ColumnData::Generic(values) if !values.iter().all(is_other) => {
+            Some(values.iter().map(is_other).collect())
+        }
+        _ => None,
     }
 }
 

@@ -148,7 +148,9 @@ pub(crate) fn find_monotone_source(expr: &Expr) -> Option<ColumnId> {
     match (function, arguments) {
         (Function::Cast, [source]) => {
             let (from, to) = (source.get_type(), expr.get_type());
-            let is_monotone = from.is_number() && to.is_number()
+            let is_monotone = from.is_number()
+                && to.is_number()
+                && !cutwise_expression::is_wrapping_cast(from, to)
                 || from.is_datetime() && to.is_datetime()
                 || cutwise_expression::is_identity_cast(from, to);
             find_monotone_source(source).filter(|_| is_monotone)

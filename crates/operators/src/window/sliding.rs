@@ -11,6 +11,7 @@ use cutwise_algebra::AggregateFunction;
 use cutwise_types::simd::{find_min_max, fold_slice, map_pairs, map_slice, test_any};
 use cutwise_types::{
     Batch, Column, ColumnData, DataType, ExactFloat, NULL_INDEX, Result, Value, decompose_float,
+    is_negative_zero,
 };
 
 use super::frame::RowRanges;
@@ -110,7 +111,9 @@ fn sum_floats(floats: &[f64], frames: &RowRanges, nulls: &[bool]) -> Option<Colu
     });
     let bit_count =
         max_exponent - unit + (f64::MANTISSA_DIGITS + floats.len().checked_ilog2()? + 1) as i32;
-    if bit_count >= i128::BITS as i32 || test_any(floats, |value| !value.is_finite()) {
+    if bit_count >= i128::BITS as i32
+        || test_any(floats, |value| !value.is_finite() | is_negative_zero(value))
+    {
         return None;
     }
     let multiples = floats.iter().map(|&value| {

@@ -1,16 +1,16 @@
 //! The types that only queries of PostgreSQL's catalog use, such as `regclass`.
 //!
-//! Only the binder knows them. An `oid` is a `BIGINT`. A value of another type is its text output,
+//! Apart from `oid`, only the binder knows them. A value of such a type is its text output,
 //! in a `VARCHAR` whose length identifies the type and is too large for a declaration. The binder
 //! converts a name to its OID where a cast, a comparison or a function needs that.
 
-use cutwise_expression::{Coercion, Expr, Function, Operand, Resolver, evaluate_constant};
+use cutwise_expression::{Coercion, Expr, Operand, Resolver, evaluate_constant};
 use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, SqlState, Text, Value};
 use sqlparser::ast;
 
 use super::Binder;
 use super::data_type::{MAX_VARCHAR_LENGTH, bind_data_type};
-use super::naming::{get_unqualified_name, split_object_name};
+use super::naming::{get_catalog_object_name, split_object_name};
 use crate::parser::{parse_data_type, parse_object_name};
 use crate::predicate::{build_coalesce, count_nodes};
 use crate::{CatalogObject, ObjectKind, format_identifier};
@@ -49,7 +49,7 @@ impl CatalogType {
         match syntax {
             ast::DataType::Regclass => Self::from_name("regclass"),
             ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => {
-                Self::from_name(&get_unqualified_name(name).ok()?)
+                Self::from_name(&get_catalog_object_name(name, "type").ok()?)
             }
             _ => None,
         }
@@ -71,7 +71,7 @@ impl CatalogType {
 
     pub fn to_data_type(self) -> DataType {
         match self {
-            Self::Oid => DataType::BigInt,
+            Self::Oid => DataType::Oid,
             _ => DataType::Varchar(Some(MAX_VARCHAR_LENGTH as u32 + 1 + self.get_index() as u32)),
         }
     }
@@ -150,13 +150,7 @@ impl Binder<'_> {
         target: CatalogType,
     ) -> Result<Expr> {
         let value = match target {
-            CatalogType::Oid => {
-                // The cast to `INTEGER` fails outside the unsigned 32-bit range.
-                let bias = Expr::bigint(1 << 31);
-                let operands = vec![self.bind_oid(operand, None)?, bias.clone()];
-                let biased = self.resolver.resolve_call("-", operands)?;
-                self.resolver.resolve_call("+", vec![biased.cast_to(DataType::Integer), bias])?
-            }
+            CatalogType::Oid => self.bind_oid(operand, None)?,
             CatalogType::ObjectName(kind) => {
                 let oid = self.bind_oid(operand, Some(kind))?;
                 self.convert_to_name(oid, kind)?
@@ -200,22 +194,12 @@ impl Binder<'_> {
             return self.convert_to_oid(operand.into_expr(), kind);
         }
         self.infer_parameter_type(syntax, &DataType::BigInt);
-        let is_signed =
-            is_text || matches!(operand.get_type(), Some(DataType::SmallInt | DataType::Integer));
-        let coercion = if is_text { Coercion::Explicit } else { Coercion::Implicit };
-        let number = self.resolver.coerce(operand, &DataType::BigInt, coercion)?;
-        if is_signed { self.reinterpret_as_unsigned(number) } else { Ok(number) }
-    }
-
-    /// Maps the negative 32-bit values of `number` to the OIDs with the same bits.
-    fn reinterpret_as_unsigned(&mut self, number: Expr) -> Result<Expr> {
-        self.factory.record_copy(3 * count_nodes(&number))?;
-        let apply = |operator, operand| {
-            self.resolver.resolve_call(operator, vec![number.clone(), Expr::bigint(operand)])
-        };
-        let is_negative = Expr::join_conjuncts([apply("<", 0)?, apply(">=", i32::MIN.into())?]);
-        let branches = vec![is_negative, apply("&", u32::MAX.into())?, number];
-        Ok(Expr::call(Function::Case, branches, DataType::BigInt))
+        if !is_text {
+            // Only an integer converts to an OID.
+            self.resolver.coerce(operand.clone(), &DataType::BigInt, Coercion::Implicit)?;
+        }
+        let oid = self.resolver.coerce(operand, &DataType::Oid, Coercion::Explicit)?;
+        self.resolver.coerce(oid, &DataType::BigInt, Coercion::Implicit)
     }
 
     /// Replaces the object names in a comparison with OIDs, unless they are compared with text.
@@ -232,7 +216,8 @@ impl Binder<'_> {
         }
         for operand in operands {
             if let Some(kind) = get_object_kind(operand) {
-                *operand = self.convert_to_oid(operand.clone().into_expr(), kind)?.into();
+                let oid = self.convert_to_oid(operand.clone().into_expr(), kind)?;
+                *operand = self.resolver.coerce(oid, &DataType::Oid, Coercion::Implicit)?.into();
             }
         }
         Ok(())

@@ -3,7 +3,7 @@
 use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength, ExactNumberInfo, TimezoneInfo};
 
-use super::naming::get_unqualified_name;
+use super::naming::{get_catalog_object_name, get_unqualified_name};
 
 const MAX_NUMERIC_PRECISION: u64 = 1000;
 pub const MAX_VARCHAR_LENGTH: u64 = 10 << 20;
@@ -59,9 +59,10 @@ pub fn bind_data_type(syntax: &ast::DataType) -> Result<DataType> {
             element => bind_data_type(element)?.to_array(),
         },
         Syntax::Custom(name, modifiers) if modifiers.is_empty() => {
-            let name = get_unqualified_name(name)?;
-            let entry = POSTGRES_TYPES.iter().find(|entry| entry.name == name);
-            entry.ok_or_else(create_error)?.data_type.clone()
+            let type_name = get_unqualified_name(name)?;
+            let entry = POSTGRES_TYPES.iter().find(|entry| entry.name == type_name);
+            let entry = entry.ok_or_else(create_error)?;
+            get_catalog_object_name(name, "type").map(|_| entry.data_type.clone())?
         }
         _ => return Err(create_error()),
     })

@@ -9,7 +9,7 @@ use super::catalog_type::CatalogType;
 use super::comparison::match_keyword_call;
 use super::data_type::{bind_cast_type, bind_data_type};
 use super::literal::{bind_number, build_integer};
-use super::naming::{get_trim_function, get_unqualified_name};
+use super::naming::{get_catalog_object_name, get_trim_function};
 use super::precedence::check_precedence;
 use super::scope::Scope;
 use crate::parser::fold_identifier;
@@ -163,7 +163,7 @@ impl Binder<'_> {
             }
             Syntax::Interval(interval) => self.bind_interval(interval),
             Syntax::Collate { expr, collation } => {
-                match get_unqualified_name(collation)?.as_str() {
+                match get_catalog_object_name(collation, "collation")?.as_str() {
                     "default" => self.bind_expr(expr),
                     name @ ("C" | "POSIX" | "ucs_basic") => {
                         // They order alike, but PostgreSQL rejects an operator whose operands name two.

@@ -6,7 +6,7 @@ use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::function::list_arguments;
-use super::naming::get_unqualified_name;
+use super::naming::{get_function_name, get_unqualified_name};
 use super::recursion::reject_recursion;
 use super::scope::{Clause, Relation, Scope};
 use super::table_function::TableCall;
@@ -241,7 +241,7 @@ fn parse_table_call(factor: &TableFactor) -> Result<TableCall<'_>> {
             ..
         }
         | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
-            (get_unqualified_name(name)?, list_arguments(args)?, *with_ordinality, alias)
+            (get_function_name(name)?, list_arguments(args)?, *with_ordinality, alias)
         }
         TableFactor::UNNEST { array_exprs, with_offset: false, with_ordinality, alias, .. } => {
             ("unnest".into(), array_exprs.iter().collect(), *with_ordinality, alias)

@@ -5,7 +5,7 @@ use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
 use super::catalog_type::format_type_name;
-use super::naming::get_unqualified_name;
+use super::naming::{get_function_name, get_unqualified_name};
 use super::scope::Clause;
 use super::unsupported::classify_function_error;
 use super::{Binder, reject_features};
@@ -31,7 +31,7 @@ impl<'a> Call<'a> {
             (syntax.parameters != ast::FunctionArguments::None, "a parametric function"),
         ])?;
         let mut call = Self {
-            name: get_unqualified_name(&syntax.name)?,
+            name: get_function_name(&syntax.name)?,
             arguments: Vec::new(),
             has_wildcard: false,
             counted_relation: None,

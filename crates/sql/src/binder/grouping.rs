@@ -14,7 +14,8 @@ use super::literal::build_integer;
 use super::scope::{Clause, Level};
 use super::select::{OutputItem, find_output_item};
 use super::spelling::{
-    add_marker, are_equal_without_markers, is_written_constant, remove_markers, remove_root_markers,
+    add_marker, are_equal_when_simplified, are_equal_without_markers, is_written_constant,
+    remove_markers, remove_root_markers, simplify_to_literal,
 };
 use super::{Binder, reject_features};
 use crate::parser::{create_limit_error, fold_identifier};
@@ -242,7 +243,11 @@ impl Binder<'_> {
         let input_columns = get_column_set(&input);
         let dependent_columns = self.list_dependent_fields(&grouping).map(|field| field.id);
         let unavailable_columns = &input_columns - &dependent_columns.collect();
-        let keys = GroupKeys { keys: &group_by, unavailable_columns: &unavailable_columns };
+        let keys = GroupKeys {
+            keys: &group_by,
+            unavailable_columns: &unavailable_columns,
+            has_several_sets: grouping.sets.len() > 1,
+        };
         let ungrouped_columns =
             &replace_keys(keys, &mut outputs, self.get_level()) & &input_columns;
         let dependents =
@@ -401,6 +406,7 @@ struct GroupKeys<'a> {
     keys: &'a [(ColumnId, Expr)],
     /// The input columns that no expression may read after grouping.
     unavailable_columns: &'a ColumnSet,
+    has_several_sets: bool,
 }
 
 impl GroupKeys<'_> {
@@ -418,8 +424,18 @@ impl GroupKeys<'_> {
             Expr::Column(_) => true,
             _ => !is_in_subquery && !is_written_constant(expr),
         };
-        if can_be_key && let Some(column) = self.find_column(|key| key == expr) {
-            *expr = column;
+        if can_be_key
+            && let Some(column) = (self.find_column(|key| key == expr)).or_else(|| {
+                self.find_column(|key| {
+                    self.has_several_sets && are_equal_when_simplified(key, expr)
+                })
+            })
+        {
+            *expr = self
+                .has_several_sets
+                .then(|| simplify_to_literal(expr))
+                .flatten()
+                .unwrap_or(column);
             return;
         }
         let equivalent_column = self.find_column(|key| are_equal_without_markers(key, expr));
@@ -443,7 +459,13 @@ fn replace_keys(keys: GroupKeys, outputs: &mut [&mut Expr], level: &mut Level) -
         keys.replace_in(expr, is_in_subquery);
         columns.extend(expr.get_columns());
     };
-    outputs.iter_mut().for_each(|output| rewrite(output, false));
+    for output in outputs {
+        // A whole output is its key, even if that simplifies to a literal.
+        if let Some(column) = keys.find_column(|key| key == *output && !key.is_constant()) {
+            **output = column;
+        }
+        rewrite(output, false);
+    }
     level.arrays.iter_mut().for_each(|(_, array)| rewrite(array, false));
     let mut plans = Vec::from_iter(level.windows.iter_mut().map(|window| (window, false)));
     for subquery in &mut level.subqueries {

@@ -50,13 +50,20 @@ impl Binder<'_> {
             (insert.by_name, "INSERT BY NAME"),
             (insert.output.is_some(), "OUTPUT"),
         ])?;
-        let names: Vec<String> = insert.columns.iter().map(get_target_column_name).try_collect()?;
+        let mut names: Vec<String> =
+            insert.columns.iter().map(get_target_column_name).try_collect()?;
+        names.retain(|name| name != crate::parser::OMITTED_COLUMNS);
         let has_home_column = names.iter().any(|name| name == HOME_COLUMN_NAME);
         let table = self.find_target_table(name, has_home_column)?;
         let alias = insert
             .table_alias
             .as_ref()
             .map_or(table.name.clone(), |alias| fold_identifier(&alias.alias));
+        // The first use of a parameter sets its type, so the clauses are bound in PostgreSQL's order.
+        let mut source = match has_home_column {
+            true => self.bind_insert_source(&add_home_column(&table), &names, insert)?,
+            false => self.bind_insert_source(&table, &names, insert)?,
+        };
         let on_conflict = match &insert.on {
             None => None,
             Some(ast::OnInsert::OnConflict(clause)) => {
@@ -66,10 +73,6 @@ impl Binder<'_> {
         };
         let returning =
             self.bind_returning(&table, &alias, insert.returning.as_deref(), &mut Vec::new())?;
-        let mut source = match has_home_column {
-            true => self.bind_insert_source(&add_home_column(&table), &names, insert)?,
-            false => self.bind_insert_source(&table, &names, insert)?,
-        };
         if matches!(on_conflict, Some(OnConflict::DoUpdate { .. })) && !has_home_column {
             self.check_upsert_confinement(&table)?;
         }

@@ -193,7 +193,8 @@ impl<'a> Binder<'a> {
         {
             return Ok(plan);
         }
-        normalize_plan(check_depth(plan)?, &mut self.factory, &self.not_null, self.context)
+        let plan = self.barrier.mark_calendar_overflows(check_depth(plan)?);
+        normalize_plan(plan, &mut self.factory, &self.not_null, self.context)
     }
 }
 

@@ -119,6 +119,12 @@ impl Binder<'_> {
         let target = Relation { plan: Plan::Scan(scan), scope };
         let Relation { plan, scope } = self.bind_from(Some(target), clauses.other_tables)?;
         let mut joined_columns = scope.columns[target_width..].to_vec();
+        if self.is_describing() && clauses.returning.is_some() {
+            // `WHERE` sets the type of a parameter before `RETURNING` does.
+            self.enter_level(scope.clone(), Clause::Scalar("WHERE"), |binder| {
+                binder.bind_where(plan.clone(), clauses.selection)
+            })?;
+        }
         let returning =
             self.bind_returning(&table, &name, clauses.returning, &mut joined_columns)?;
         let plan =

@@ -6,6 +6,7 @@ use sqlparser::ast;
 use super::catalog_type::CatalogType;
 use super::create_syntax_error;
 use super::data_type::{bind_cast_type, get_catalog_name};
+use super::unsupported::is_postgresql_function;
 use crate::DATABASE_NAME;
 use crate::parser::fold_identifier;
 
@@ -43,6 +44,32 @@ pub fn get_unqualified_name(name: &ast::ObjectName) -> Result<String> {
             format!("schema \"{schema}\" does not exist"),
         )),
         (_, name) => Ok(name),
+    }
+}
+
+/// PostgreSQL's functions exist only in `pg_catalog`.
+pub fn get_function_name(name: &ast::ObjectName) -> Result<String> {
+    let is_built_in = |name: &str| is_postgresql_function(name) && !name.starts_with("_pg_");
+    get_built_in_name(name, is_built_in, SqlState::UNDEFINED_FUNCTION, "function")
+}
+
+/// Returns the name of a type or a collation, all of which are in `pg_catalog`.
+pub fn get_catalog_object_name(name: &ast::ObjectName, kind: &str) -> Result<String> {
+    get_built_in_name(name, |_| true, SqlState::UNDEFINED_OBJECT, kind)
+}
+
+fn get_built_in_name(
+    name: &ast::ObjectName,
+    is_built_in: impl Fn(&str) -> bool,
+    state: SqlState,
+    kind: &str,
+) -> Result<String> {
+    let unqualified = get_unqualified_name(name)?;
+    match split_object_name(name)?.0 {
+        Some(schema) if schema != "pg_catalog" && is_built_in(&unqualified) => {
+            Err(Error::new(state, format!("{kind} {schema}.{unqualified} does not exist")))
+        }
+        _ => Ok(unqualified),
     }
 }
 

@@ -46,6 +46,17 @@ pub struct Ordering<'a> {
     is_fence: bool,
 }
 
+impl<'a> Ordering<'a> {
+    fn from_keys(query: &QueryClauses<'a>) -> Result<Self> {
+        let keys = match query.order_by.map(|order_by| &order_by.kind) {
+            None => &[][..],
+            Some(ast::OrderByKind::Expressions(keys)) => keys,
+            Some(ast::OrderByKind::All(_)) => return Err(Error::unsupported("ORDER BY ALL")),
+        };
+        Ok(Self { keys, ..Self::default() })
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn bind_query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
         self.descend(|binder| {
@@ -54,8 +65,15 @@ impl Binder<'_> {
             for with in &clauses.withs {
                 binder.declare_ctes(Some(with))?;
             }
-            let ordering = binder.bind_ordering(&clauses)?;
+            // The body sets the type of a parameter before `OFFSET` and `LIMIT` do.
+            let ordering = match binder.is_describing() {
+                true => Ordering::from_keys(&clauses)?,
+                false => binder.bind_ordering(&clauses)?,
+            };
             let mut bound = binder.bind_query_body(clauses.body, ordering)?;
+            if binder.is_describing() {
+                binder.bind_ordering(&clauses)?;
+            }
             if ordering.is_fence
                 && (!is_correlated(&bound.plan) || may_vary(&bound.plan, Agreement::IdenticalRows))
             {
@@ -102,16 +120,14 @@ impl Binder<'_> {
     }
 
     fn bind_ordering<'a>(&mut self, query: &QueryClauses<'a>) -> Result<Ordering<'a>> {
-        let keys = match query.order_by.map(|order_by| &order_by.kind) {
-            None => &[][..],
-            Some(ast::OrderByKind::Expressions(keys)) => keys,
-            Some(ast::OrderByKind::All(_)) => return Err(Error::unsupported("ORDER BY ALL")),
-        };
-        let mut ordering = Ordering { keys, ..Ordering::default() };
+        let mut ordering = Ordering::from_keys(query)?;
         ordering.limit = self.bind_row_count(query.limit, "LIMIT")?;
         ordering.offset = self.bind_row_count(query.offset, "OFFSET")?.unwrap_or(0);
         if let Some(fetch) = &query.fetch {
-            if fetch.percent || ordering.limit.is_some() || fetch.with_ties && keys.is_empty() {
+            if fetch.percent
+                || ordering.limit.is_some()
+                || fetch.with_ties && ordering.keys.is_empty()
+            {
                 return Err(create_syntax_error(format!("{fetch} is not allowed here")));
             }
             ordering.includes_ties = fetch.with_ties;

@@ -13,6 +13,7 @@ use super::query::{BoundQuery, Ordering};
 use super::set_operation::{find_common_types, is_distinct};
 use super::{Binder, reject_features};
 use crate::parser::fold_identifier;
+use crate::row_order::needs_ranked_rows;
 
 /// What binding a definition again counts toward the limit on copied plan nodes.
 const REBINDING_NODE_COUNT: usize = 2000;
@@ -91,18 +92,27 @@ impl Binder<'_> {
         self.bind_with_ctes(query.with.as_ref(), |binder| {
             let base = binder.bind_query_body(left, Ordering::default())?;
             let id = binder.factory.allocate_relation();
-            let mut fields = binder.factory.copy_fields(&base.plan.get_fields());
-            fields.iter_mut().for_each(|field| field.data_type = field.data_type.strip_modifiers());
-            binder.ctes.push(Cte {
-                name: name.clone(),
-                column_names: rename_columns(base.names.clone(), &syntax.alias)?,
-                plan: Plan::Reference { id, fields: fields.clone() },
-                kind: CteKind::WorkingTable(None),
-            });
-            let step = binder.bind_with_ctes(None, |binder| {
-                binder.bind_query_body(right, Ordering::default())
-            })?;
-            binder.ctes.pop();
+            let fields = binder.factory.copy_fields(&base.plan.get_fields());
+            let column_names = rename_columns(base.names.clone(), &syntax.alias)?;
+            let outer_tables = binder.list_unread_working_tables();
+            let bind_step = |binder: &mut Self, plan| -> Result<BoundQuery> {
+                for &index in &outer_tables {
+                    binder.ctes[index].kind = CteKind::WorkingTable(None);
+                }
+                let (name, column_names) = (name.clone(), column_names.clone());
+                binder.ctes.push(Cte {
+                    name,
+                    column_names,
+                    plan,
+                    kind: CteKind::WorkingTable(None),
+                });
+                let step = binder.bind_with_ctes(None, |binder| {
+                    binder.bind_query_body(right, Ordering::default())
+                })?;
+                binder.ctes.pop();
+                Ok(step)
+            };
+            let step = bind_step(binder, Plan::Reference { id, fields: fields.clone() })?;
             if count_references(&step.plan, id) == 0 {
                 return binder.combine_queries(base, &ast::SetOperator::Union, is_distinct, step);
             }
@@ -116,8 +126,16 @@ impl Binder<'_> {
             let names = base.names.clone();
             let (base, step) =
                 (binder.coerce_query(base, &types)?, binder.coerce_query(step, &types)?);
-            let recursive = Recursive { id, fields, base, step, is_distinct };
-            Ok(BoundQuery::new(Plan::Recursive(Box::new(recursive)), names))
+            let mut recursive = Recursive { id, fields, base, step, is_distinct };
+            if !needs_ranked_rows(&recursive) {
+                return Ok(BoundQuery::new(Plan::Recursive(Box::new(recursive)), names));
+            }
+            // An operator gets the order of its input when it is bound.
+            binder.factory.record_copy(REBINDING_NODE_COUNT)?;
+            let working_table = binder.factory.rank_base_rows(&mut recursive);
+            let step = bind_step(binder, working_table)?;
+            recursive.step = binder.coerce_query(step, &types)?;
+            Ok(BoundQuery::new(binder.factory.rank_step_rows(recursive), names))
         })
     }
 

@@ -21,6 +21,7 @@ use crate::row_order::{OrderDemand, concatenate_keys};
 /// PostgreSQL's limit.
 pub const MAX_COLUMN_COUNT: usize = 1664;
 
+#[derive(Clone)]
 pub struct OutputItem<'a> {
     pub name: String,
     pub expr: Expr,
@@ -75,12 +76,8 @@ impl Binder<'_> {
         let working_table = self.find_read_working_table(&working_tables, self.levels.len());
         self.enter_level(scope, Clause::Output, |binder| {
             binder.get_level().named_windows.clone_from(&select.named_window);
-            let mut plan = binder.bind_where(plan, select.selection.as_ref())?;
-            binder.get_level().written_operands =
-                has_grouping_sets(&select.group_by).then(Vec::new);
-            let mut items = binder.bind_select_list(&select.projection)?;
-            let grouping = binder.bind_group_by(&select.group_by, &mut items)?;
-            let mut output = binder.bind_output(select, items, ordering.keys)?;
+            let (mut plan, grouping, mut output) =
+                binder.bind_clauses(plan, select, ordering.keys)?;
             binder.check_named_windows(&select.named_window)?;
             let level = binder.get_level();
             let has_aggregates = !level.aggregates.is_empty() || !level.grouping_calls.is_empty();
@@ -103,6 +100,29 @@ impl Binder<'_> {
             plan = binder.apply_ordering(plan, output.sort_keys, ordering);
             Ok(binder.project_items(plan, output.items))
         })
+    }
+
+    /// The first use of a parameter sets its type, so a description follows PostgreSQL's order of clauses.
+    fn bind_clauses<'a>(
+        &mut self,
+        plan: Plan,
+        select: &'a ast::Select,
+        order_by: &[ast::OrderByExpr],
+    ) -> Result<(Plan, Option<super::grouping::Grouping>, Output<'a>)> {
+        if self.is_describing() {
+            let items = self.bind_select_list(&select.projection)?;
+            let subqueries = std::mem::take(&mut self.get_level().subqueries);
+            let plan = self.bind_where(plan, select.selection.as_ref())?;
+            self.get_level().subqueries = subqueries;
+            let output = self.bind_output(select, items, order_by)?;
+            let grouping = self.bind_group_by(&select.group_by, &mut output.items.clone())?;
+            return Ok((plan, grouping, output));
+        }
+        let plan = self.bind_where(plan, select.selection.as_ref())?;
+        self.get_level().written_operands = has_grouping_sets(&select.group_by).then(Vec::new);
+        let mut items = self.bind_select_list(&select.projection)?;
+        let grouping = self.bind_group_by(&select.group_by, &mut items)?;
+        Ok((plan, grouping, self.bind_output(select, items, order_by)?))
     }
 
     pub(super) fn bind_where(&mut self, plan: Plan, predicate: Option<&ast::Expr>) -> Result<Plan> {

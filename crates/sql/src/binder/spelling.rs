@@ -7,8 +7,10 @@
 
 use std::collections::HashSet;
 
-use cutwise_expression::{Expr, Function, ZonedFunction};
-use cutwise_types::Result;
+use cutwise_expression::{
+    ArrayFunction, DatetimeFunction, Expr, Function, TextFunction, ZonedFunction, fold_constants,
+};
+use cutwise_types::{DataType, Result};
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
@@ -79,7 +81,7 @@ impl Binder<'_> {
         let stack = self.get_level().written_operands.get_or_insert_default();
         let operands = stack.drain(first_index..).collect();
         mark_added_calls(&mut expr, &operands, get_spelling(syntax).as_deref(), false);
-        if expr.as_literal().is_some() && is_session_value(syntax) {
+        if expr.as_literal().is_some() && is_session_value(syntax) || is_stable_constant(&expr) {
             expr = add_marker(expr, &derive_column_name(syntax));
         }
         stack.push(expr.clone());
@@ -99,9 +101,48 @@ fn is_session_value(syntax: &ast::Expr) -> bool {
 
 /// Whether `expr` is a constant for PostgreSQL's parser too, which matches no such one to a key.
 pub fn is_written_constant(expr: &Expr) -> bool {
-    let mut has_marker = false;
-    expr.visit(&mut |part| has_marker |= is_marker(part));
-    expr.is_constant() && !has_marker
+    expr.is_constant() && !has_marker(expr)
+}
+
+fn has_marker(expr: &Expr) -> bool {
+    is_marker(expr) || expr.get_arguments().iter().any(has_marker)
+}
+
+/// Whether `expr` applies a function to constants that is not immutable, and so not folded, in PostgreSQL.
+fn is_stable_constant(expr: &Expr) -> bool {
+    use Function::{Array, Datetime, Text, Zoned};
+    let Some((function, _)) = expr.as_call() else { return false };
+    matches!(
+        function,
+        Text(TextFunction::Concat | TextFunction::ConcatWithSeparator | TextFunction::Format)
+            | Array(ArrayFunction::ToString)
+            | Datetime(DatetimeFunction::ToChar | DatetimeFunction::FromText)
+            | Zoned(ZonedFunction::ToChar | ZonedFunction::FromText)
+    ) && expr.is_constant()
+}
+
+/// Returns the literal to which PostgreSQL simplifies `expr` before it looks for keys, as for
+/// `coalesce(1, x)`.
+pub fn simplify_to_literal(expr: &Expr) -> Option<Expr> {
+    let mut has_session_value = false;
+    expr.visit(&mut |part| has_session_value |= is_marker(part) && part.is_constant());
+    let mut plain = (!has_session_value).then(|| expr.clone())?;
+    remove_markers(&mut plain);
+    fold_constants(plain).ok().filter(|folded| folded.as_literal().is_some())
+}
+
+/// Whether PostgreSQL simplifies two conditions to the same one, as `NOT x = 1` and `x <> 1`.
+pub fn are_equal_when_simplified(left: &Expr, right: &Expr) -> bool {
+    let is_connective = |expr: &Expr| {
+        matches!(expr.as_call(), Some((Function::Not | Function::And | Function::Or, _)))
+    };
+    let simplify = |expr: &Expr| {
+        let is_plain_condition = *expr.get_type() == DataType::Boolean && !has_marker(expr);
+        is_plain_condition.then(|| fold_constants(expr.clone()).ok())?
+    };
+    (is_connective(left) || is_connective(right))
+        && simplify(left)
+            .is_some_and(|left| left.as_call().is_some() && Some(left) == simplify(right))
 }
 
 /// Returns `None` if PostgreSQL represents `syntax` by the same operators as the bound expression.

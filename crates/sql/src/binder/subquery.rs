@@ -201,9 +201,11 @@ impl Binder<'_> {
             return Ok(names);
         }
         let data_type = super::aggregate::get_array_type(column.get_type())?;
+        let declared_type = column.get_type().to_array();
         let call = AggregateCall::new(AggregateFunction::ArrayAgg, vec![column], data_type.clone());
         let [array] = self.add_aggregate_join(plan, [call]);
-        Ok(build_coalesce(array, Expr::literal(Value::Array([].into()), data_type)))
+        let array = build_coalesce(array, Expr::literal(Value::Array([].into()), data_type));
+        Ok(array.cast_to(declared_type))
     }
 
     pub(super) fn bind_exists(&mut self, query: &ast::Query) -> Result<Expr> {

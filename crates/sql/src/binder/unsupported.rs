@@ -33,7 +33,7 @@ pub fn classify_function_error(error: Error, name: &str, argument_count: usize) 
     error
 }
 
-fn is_postgresql_function(name: &str) -> bool {
+pub fn is_postgresql_function(name: &str) -> bool {
     POSTGRESQL_FUNCTIONS.split_ascii_whitespace().any(|other| other == name)
 }
 

@@ -64,7 +64,12 @@ impl Binder<'_> {
             options => return Err(Error::unsupported(format_args!("{options} for a view"))),
         };
         for option in options {
-            let (name, text) = self.bind_option(option)?;
+            let (name, text) = match option {
+                ast::SqlOption::Ident(name) => {
+                    (super::naming::get_unqualified_name(name)?, "true".into())
+                }
+                _ => self.bind_option(option)?,
+            };
             let parse_flag = || {
                 parse_value(&text, &DataType::Boolean)
                     .map_err(|error| Error::invalid_parameter(error.message))

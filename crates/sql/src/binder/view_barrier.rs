@@ -4,19 +4,19 @@
 //! omitted row would reveal that row, so a restricted view is evaluated first whenever the statement
 //! has an expression that can fail and could move into the view.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use cutwise_algebra::{
     AggregateCall, AggregateFunction, Agreement, JoinKind, Plan, RelationId,
     distinguishes_equal_values, may_vary,
 };
-use cutwise_expression::Expr;
+use cutwise_expression::{Expr, Field};
 use cutwise_types::{DataType, Result};
 use sqlparser::ast;
 
 use super::scope::Relation;
 use super::{Binder, Parameters};
-use crate::predicate::ColumnSet;
+use crate::predicate::{ColumnSet, references_any};
 use crate::properties::{has_exactly_one_row, is_correlated};
 use crate::{BindContext, Parameter, ParsedStatement, Statement};
 
@@ -35,8 +35,9 @@ pub(super) struct ViewBarrier {
     mode: ViewMode,
     /// Whether the view that is being bound is restricted.
     pub is_restricted: bool,
-    /// The relations that stand for restricted views.
-    placeholders: BTreeSet<RelationId>,
+    /// The relations that stand for restricted views, with the indexes of the columns whose
+    /// expression can fail.
+    placeholders: BTreeMap<RelationId, Vec<usize>>,
     is_required: bool,
 }
 
@@ -63,43 +64,93 @@ impl ViewBarrier {
         if self.placeholders.is_empty() {
             return false;
         }
-        let mut view_columns = ColumnSet::new();
-        self.collect_view_columns(plan, &mut view_columns);
-        self.is_required |= has_movable_failure(plan) || can_hit_limit(plan, &view_columns);
+        let plan = &mark_computed_times(plan.clone());
+        let mut fallible_columns = ColumnSet::new();
+        plan.visit_operators(&mut |operator| {
+            if let Plan::Reference { id, fields } = operator {
+                let indexes = self.placeholders.get(id).into_iter().flatten();
+                fallible_columns.extend(indexes.map(|&index| fields[index].id));
+            }
+        });
+        collect_derived_columns(plan, &|_| false, &mut fallible_columns);
+        self.is_required |= has_movable_failure(plan, &fallible_columns) || can_hit_limit(plan);
         true
     }
 
-    /// Adds the columns of `plan` that hold unchanged values of a restricted view.
-    fn collect_view_columns(&self, plan: &Plan, view_columns: &mut ColumnSet) {
-        for child in plan.list_children() {
-            self.collect_view_columns(child, view_columns);
+    /// Keeps the date functions in the last operators of `plan` out of its inlined restricted views.
+    pub fn mark_calendar_overflows(&self, plan: Plan) -> Plan {
+        if self.mode != ViewMode::Inlined {
+            return plan;
         }
-        let definitions = match plan {
-            Plan::Reference { id, .. } if self.placeholders.contains(id) => {
-                return view_columns.extend(plan.get_column_ids());
+        mark_computed_times(plan)
+    }
+}
+
+fn mark_computed_times(plan: Plan) -> Plan {
+    plan.rewrite_bottom_up(&mut |operator| match operator {
+        Plan::Project { .. } | Plan::Sort { .. } | Plan::Aggregate(_) | Plan::Window(_) => {
+            operator.map_expressions(Expr::mark_calendar_overflows)
+        }
+        _ => operator,
+    })
+}
+
+/// Adds the columns that `plan` computes from `columns`, or with an expression that `is_source`.
+fn collect_derived_columns(
+    plan: &Plan,
+    is_source: &impl Fn(&Expr) -> bool,
+    columns: &mut ColumnSet,
+) {
+    let add_matching = |input: &Plan, outputs: &[Field], columns: &mut ColumnSet| {
+        for (id, output) in input.get_column_ids().iter().zip(outputs) {
+            if columns.contains(id) {
+                columns.insert(output.id);
             }
-            Plan::Project { columns, .. } => columns,
-            Plan::Aggregate(aggregate) => &aggregate.group_by,
-            _ => return,
-        };
-        for (id, expr) in definitions {
-            if expr.as_column().is_some_and(|source| view_columns.contains(&source)) {
-                view_columns.insert(*id);
+        }
+    };
+    if let Plan::Let { id: relation, value, body } = plan {
+        collect_derived_columns(value, is_source, columns);
+        body.visit_operators(&mut |operator| match operator {
+            Plan::Reference { id, fields } if id == relation => {
+                add_matching(value, fields, columns)
             }
+            _ => {}
+        });
+        return collect_derived_columns(body, is_source, columns);
+    }
+    for child in plan.list_children() {
+        collect_derived_columns(child, is_source, columns);
+    }
+    let definitions = match plan {
+        Plan::UnionAll { inputs, fields } => {
+            return inputs.iter().for_each(|input| add_matching(input, fields, columns));
+        }
+        Plan::Project { columns, .. } => columns,
+        Plan::Aggregate(aggregate) => &aggregate.group_by,
+        _ => return,
+    };
+    for (id, expr) in definitions {
+        if references_any(expr, columns) || is_source(expr) {
+            columns.insert(*id);
         }
     }
 }
 
 /// The operators above the last filter or join fail only on rows of their logical input.
-fn has_movable_failure(plan: &Plan) -> bool {
+fn has_movable_failure(plan: &Plan, fallible_columns: &ColumnSet) -> bool {
     match plan {
-        Plan::Project { .. } | Plan::Sort { .. } | Plan::Aggregate(_) | Plan::Window(_) => {
-            plan.list_children().into_iter().any(has_movable_failure)
-        }
+        Plan::Project { .. } | Plan::Sort { .. } | Plan::Aggregate(_) | Plan::Window(_) => plan
+            .list_children()
+            .into_iter()
+            .any(|child| has_movable_failure(child, fallible_columns)),
         _ => plan.contains_operator(&|operator| {
             let mut exprs = operator.list_expressions().into_iter();
-            exprs.any(|expr| expr.can_fail() || distinguishes_equal_values(expr))
-                || has_failing_subquery(operator)
+            let is_projection = matches!(operator, Plan::Project { .. });
+            exprs.any(|expr| {
+                expr.can_fail()
+                    || distinguishes_equal_values(expr)
+                    || !is_projection && references_any(expr, fallible_columns)
+            }) || has_failing_subquery(operator)
         }),
     }
 }
@@ -124,14 +175,15 @@ fn has_failing_subquery(operator: &Plan) -> bool {
 
 /// The planner takes an expression that can only hit a limit for harmless, and so may move even one
 /// of the last operators, unless it follows the last aggregate.
-fn can_hit_limit(plan: &Plan, view_columns: &ColumnSet) -> bool {
+fn can_hit_limit(plan: &Plan) -> bool {
     let mut source = plan;
     while let Plan::Project { .. } | Plan::Sort { .. } | Plan::Window(_) = source {
         source = source.list_children()[0];
     }
     let plan = if let Plan::Aggregate(_) = source { source } else { plan };
-    let has_limit = |expr: &Expr| expr.can_hit_limit(&|id| view_columns.contains(&id));
-    plan.contains_operator(&|operator| operator.list_expressions().into_iter().any(has_limit))
+    plan.contains_operator(&|operator| {
+        operator.list_expressions().into_iter().any(Expr::can_hit_limit)
+    })
 }
 
 impl Binder<'_> {
@@ -149,11 +201,39 @@ impl Binder<'_> {
         {
             return Ok(relation);
         }
+        let mut fallible_columns = ColumnSet::new();
+        let is_fallible =
+            |expr: &Expr| !expr.is_constant() && (expr.can_fail() || expr.can_hit_limit());
+        collect_derived_columns(&relation.plan, &is_fallible, &mut fallible_columns);
         let (id, value) = self.factory.extract_relation(&mut relation.plan)?;
         if self.barrier.mode == ViewMode::Materialized {
+            // A condition that cannot fail would enter the view, where it reads these expressions.
+            let reference = self.factory.copy_plan(&relation.plan)?;
+            let sources = reference.get_fields().into_iter().map(Expr::Column);
+            let columns =
+                relation.plan.get_column_ids().into_iter().zip(sources).map(|(id, source)| {
+                    (
+                        id,
+                        if fallible_columns.contains(&id) {
+                            source.mark_fallible()
+                        } else {
+                            source
+                        },
+                    )
+                });
+            relation.plan = reference.project(columns.collect());
             relation.plan = Plan::Let { id, value: Box::new(value), body: Box::new(relation.plan) };
         } else {
-            self.barrier.placeholders.insert(id);
+            let mut indexes = Vec::new();
+            relation.plan.visit_operators(&mut |operator| {
+                if let Plan::Reference { fields, .. } = operator {
+                    indexes.extend(
+                        (0..fields.len())
+                            .filter(|&index| fallible_columns.contains(&fields[index].id)),
+                    );
+                }
+            });
+            self.barrier.placeholders.insert(id, indexes);
         }
         Ok(relation)
     }

@@ -85,7 +85,9 @@ impl Difference {
         let parse = Self::parse_expr;
         match expr.as_call()? {
             (Function::Cast, [value])
-                if value.get_type().is_integer() && expr.get_type().is_integer() =>
+                if value.get_type().is_integer()
+                    && expr.get_type().is_integer()
+                    && !cutwise_expression::is_wrapping_cast(value.get_type(), expr.get_type()) =>
             {
                 parse(value)
             }

@@ -106,7 +106,7 @@ fn extract_common_filters(
     let mut common = filters.pop().unwrap_or_default();
     common.retain(|conjunct| {
         !conjunct.can_fail()
-            && !conjunct.can_hit_limit(&|_| true)
+            && !conjunct.can_hit_limit()
             && !distinguishes_equal_values(conjunct)
             && filters.iter().all(|other| other.contains(conjunct))
     });
@@ -133,7 +133,7 @@ fn derive_column_filters(
     let is_safe = |conjunct: &Expr| {
         !common.contains(conjunct)
             && !distinguishes_equal_values(conjunct)
-            && !conjunct.can_hit_limit(&|_| true)
+            && !conjunct.can_hit_limit()
     };
     let join_safe_conjuncts =
         |conjuncts: Vec<Expr>| build_conjunction(conjuncts.into_iter().filter(is_safe).collect());

@@ -79,6 +79,8 @@ fn parse_role_options(parser: &mut Parser) -> ParseResult<RoleOptions> {
     Ok(options)
 }
 
+const MAX_GRANT_PAIRS: usize = 100_000;
+
 fn parse_grant(parser: &mut Parser, is_granted: bool) -> ParseResult<AccessStatement> {
     reject_words(parser, &["GRANT OPTION", "ADMIN OPTION"])?;
     let names = (!consume_any_words(parser, &["all privileges", "all"]))
@@ -96,6 +98,17 @@ fn parse_grant(parser: &mut Parser, is_granted: bool) -> ParseResult<AccessState
     let grantees = parser.parse_comma_separated(|parser| {
         (!consume_words(parser, "public")).then(|| parse_name(parser)).transpose()
     })?;
+    let subject_count = match &subject {
+        GrantSubject::Roles(names) => names.len(),
+        GrantSubject::Privileges { privileges, relations } => {
+            privileges.len().max(relations.as_ref().map_or(0, |names| names.len()))
+        }
+    };
+    if subject_count * grantees.len() > MAX_GRANT_PAIRS {
+        return Err(
+            super::create_limit_error("pairs of a grantee and an object", MAX_GRANT_PAIRS).into()
+        );
+    }
     reject_words(parser, &["WITH GRANT OPTION", "WITH ADMIN OPTION", "GRANTED BY"])?;
     if !is_granted {
         consume_any_words(parser, &["cascade", "restrict"]);

@@ -53,7 +53,10 @@ pub fn regroup_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
                 let Group { start_index, clause_indexes, .. } =
                     std::mem::replace(&mut group, parent);
                 let get_preceding = |distance| get_keyword_before(&output, start_index, distance);
-                let first = output.get(start_index + 1).map(get_keyword);
+                let first = output[start_index..]
+                    .iter()
+                    .find(|token| **token != Token::LParen)
+                    .map(get_keyword);
                 match (get_preceding(2), get_preceding(1), first, clause_indexes) {
                     (LIKE | ILIKE, ALL, Some(SELECT | VALUES | Keyword::WITH), _) => {
                         parenthesize_tail(&mut output, start_index + 1);
@@ -67,6 +70,8 @@ pub fn regroup_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             _ if token == Token::SemiColon && parents.is_empty() => group = Group::default(),
             _ if token == Token::Comma => group.open_joins.clear(),
             _ if output.last().is_some_and(|previous| *previous == Token::Period) => {}
+            JOIN | NATURAL | ON | USING | FOR | FROM
+                if get_keyword_before(&output, index, 1) == Keyword::AS => {}
             NATURAL => group.is_natural_join = true,
             JOIN if std::mem::take(&mut group.is_natural_join)
                 || get_keyword_before(&output, index, 1) == CROSS =>

@@ -8,6 +8,7 @@ mod copy;
 mod cursor;
 mod escape_strings;
 mod grouping;
+mod insert_source;
 mod limits;
 mod subquery_marker;
 mod summary;
@@ -26,6 +27,7 @@ use sqlparser::tokenizer::Token;
 use crate::{FetchDirection, Statement};
 pub use catalog_function::{CatalogFunction, parse_catalog_functions};
 pub(crate) use copy::{Copy, CopySource};
+pub(crate) use insert_source::OMITTED_COLUMNS;
 pub use limits::MAX_STATEMENT_BYTES;
 pub(crate) use limits::{MAX_NESTING_DEPTH, create_limit_error};
 pub use summary::{REDACTION_MARKER, summarize_invalid_text};
@@ -274,6 +276,7 @@ fn parse_text<T>(
     let tokens =
         tokens::tokenize_text(text.trim_start_matches('\u{feff}')).map_err(|error| error.0)?;
     let depth = limits::check_tree_depth(&tokens)?;
+    let tokens = insert_source::mark_omitted_columns(tokens);
     let tokens = subquery_marker::mark_subqueries(grouping::regroup_tokens(tokens));
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH);
     let mut parser = parser.with_tokens_with_locations(tokens);

@@ -5,15 +5,11 @@
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::tokens::get_keyword;
+use super::tokens::{get_keyword, insert_tokens};
 
 /// `tokens` has no whitespace.
 pub fn mark_subqueries(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let mut indexes = find_parenthesized_operands(&tokens);
-    if indexes.is_empty() {
-        return tokens;
-    }
-    indexes.sort_unstable();
+    let indexes = find_parenthesized_operands(&tokens);
     let marker = [
         Token::make_keyword("WITH"),
         Token::make_word("unused subquery marker", Some('"')),
@@ -23,14 +19,7 @@ pub fn mark_subqueries(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         Token::make_keyword("NULL"),
         Token::RParen,
     ];
-    let mut marked = Vec::new();
-    for (index, token) in tokens.into_iter().enumerate() {
-        if indexes.binary_search(&index).is_ok() {
-            marked.extend(marker.iter().map(|added| TokenWithSpan::new(added.clone(), token.span)));
-        }
-        marked.push(token);
-    }
-    marked
+    insert_tokens(tokens, indexes, &marker)
 }
 
 /// Returns the index of each parenthesized query that is the first operand of a subquery, and of

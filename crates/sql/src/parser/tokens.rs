@@ -13,6 +13,26 @@ pub fn get_keyword(token: &TokenWithSpan) -> Keyword {
     if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword }
 }
 
+/// Inserts `added` before the token at each of `indexes`.
+pub(super) fn insert_tokens(
+    tokens: Vec<TokenWithSpan>,
+    mut indexes: Vec<usize>,
+    added: &[Token],
+) -> Vec<TokenWithSpan> {
+    if indexes.is_empty() {
+        return tokens;
+    }
+    indexes.sort_unstable();
+    let mut output = Vec::new();
+    for (index, token) in tokens.into_iter().enumerate() {
+        if indexes.binary_search(&index).is_ok() {
+            output.extend(added.iter().map(|added| TokenWithSpan::new(added.clone(), token.span)));
+        }
+        output.push(token);
+    }
+    output
+}
+
 /// Leaves out whitespace and comments.
 pub(super) fn tokenize_text(text: &str) -> ParseResult<Vec<TokenWithSpan>> {
     let tokens = tokenize_around_comments(text)?;
@@ -24,6 +44,7 @@ pub(super) fn tokenize_text(text: &str) -> ParseResult<Vec<TokenWithSpan>> {
     reject_escaped_nul(&tokens)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     reject_continued_strings(&tokens)?;
+    demote_interval_keywords(&mut tokens);
     let tokens = parenthesize_negated_exists(correct_string_literals(tokens)?);
     if tokens.iter().all(|token| find_replacement(&token.token).is_none()) {
         return Ok(tokens);
@@ -43,6 +64,23 @@ pub(super) fn tokenize_text(text: &str) -> ParseResult<Vec<TokenWithSpan>> {
         }
     }
     Ok(corrected)
+}
+
+/// sqlparser reads any expression after `INTERVAL` as the value of a literal. Without a value, a
+/// precision or a field, the word becomes the plain name of a column or a type.
+fn demote_interval_keywords(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{DAY, HOUR, INTERVAL, MINUTE, MONTH, SECOND, YEAR};
+    let mut is_continued = false;
+    for token in tokens.iter_mut().rev() {
+        if let Token::Word(Word { keyword: keyword @ INTERVAL, .. }) = &mut token.token
+            && !is_continued
+        {
+            *keyword = Keyword::NoKeyword;
+        }
+        is_continued = is_string(token)
+            || matches!(token.token, Token::LParen | Token::Number(..) | Token::Placeholder(_))
+            || matches!(get_keyword(token), YEAR | MONTH | DAY | HOUR | MINUTE | SECOND);
+    }
 }
 
 /// sqlparser reads the postfix `ISNULL` as an alias, and `<>-` in `x<>-1` as one operator.
@@ -189,6 +227,9 @@ pub(super) fn find_unparsed_feature(tokens: &[TokenWithSpan]) -> Option<&'static
     let get_text = |token: &TokenWithSpan| {
         if is_string(token) { String::new() } else { token.to_string().to_ascii_uppercase() }
     };
+    if tokens.split(|token| *token == Token::SemiColon).any(names_columns_of_new_table) {
+        return Some("a column list in CREATE TABLE AS");
+    }
     tokens.iter().map(get_text).tuple_windows().find_map(|(first, second, third)| {
         Some(match (&*first, &*second, &*third) {
             ("BETWEEN", "SYMMETRIC" | "ASYMMETRIC", _) => "BETWEEN SYMMETRIC or ASYMMETRIC",
@@ -212,6 +253,15 @@ pub(super) fn find_unparsed_feature(tokens: &[TokenWithSpan]) -> Option<&'static
             _ => return None,
         })
     })
+}
+
+/// Matches `CREATE TABLE t (a, b) AS`.
+fn names_columns_of_new_table(statement: &[TokenWithSpan]) -> bool {
+    let mut parts = statement.split(|token| matches!(token.token, Token::LParen | Token::RParen));
+    let Some((head, _, [next, ..])) = parts.next_tuple() else { return false };
+    let has_keyword = |keyword| head.iter().any(|token| get_keyword(token) == keyword);
+    [Keyword::CREATE, Keyword::TABLE, Keyword::AS].map(has_keyword) == [true, true, false]
+        && get_keyword(next) == Keyword::AS
 }
 
 /// Returns text that tokenizes to `token` again. sqlparser's own output loses some escapes.

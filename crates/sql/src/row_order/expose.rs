@@ -64,10 +64,12 @@ impl PlanFactory {
                 keys
             }
             _ => {
+                let mut keys = self.expose_order(plan, OrderDemand::Partial);
                 let window = Window { input: std::mem::take(plan), ..Window::default() };
                 *plan = Plan::Window(Box::new(window));
                 let Plan::Window(window) = plan else { unreachable!("the plan was just assigned") };
-                vec![self.expose_row_number(window)]
+                keys.push(self.expose_row_number(window));
+                keys
             }
         }
     }

@@ -12,9 +12,10 @@ use crate::plan_factory::PlanFactory;
 
 impl PlanFactory {
     /// Appends the order of the first operand and the index of each row's iteration to the columns of
-    /// `recursive`. Returns no keys for `UNION`, where the columns would make duplicate rows distinct.
+    /// `recursive`. Returns no keys for `UNION`, where the columns would make duplicate rows distinct,
+    /// or if the rows have ranks.
     pub(super) fn expose_iteration_order(&mut self, recursive: &mut Recursive) -> Vec<SortKey> {
-        if recursive.is_distinct {
+        if recursive.is_distinct || super::needs_ranked_rows(recursive) {
             return Vec::new();
         }
         let mut base_columns = pass_fields(recursive.base.get_fields());
@@ -35,12 +36,9 @@ impl PlanFactory {
                 }
                 operator
             });
-        // A row inherits the keys of the row that it derives from, unless the step merges or sorts rows.
+        // A row inherits the keys of the row that it derives from, unless the step merges rows.
         let reorders_rows = |operator: &Plan| {
-            matches!(operator, Plan::Aggregate(_) | Plan::Sort { .. } | Plan::Window(_))
-                && operator.contains_operator(
-                    &|source| matches!(source, Plan::Reference { id, .. } if *id == recursive.id),
-                )
+            matches!(operator, Plan::Aggregate(_)) && reads_working_table(operator, recursive)
         };
         let count = if step.contains_operator(&reorders_rows) { 1 } else { added_fields.len() };
         let mut inherited = pass_last_columns(&mut step, recursive.id, count)
@@ -60,8 +58,8 @@ impl PlanFactory {
         [index_key].into_iter().chain(base_keys).collect()
     }
 
-    /// Joins `step` with the index of the previous iteration, which is the same in all of its rows.
-    fn join_previous_index(&mut self, step: &mut Plan, recursive: &Recursive) -> Field {
+    /// Joins `step` with the maximum of the last column in the previous iteration.
+    pub(super) fn join_previous_index(&mut self, step: &mut Plan, recursive: &Recursive) -> Field {
         let fields = self.copy_fields(&recursive.fields);
         let arguments = Vec::from_iter(fields.last().map(Field::to_expr));
         let index = self.columns.allocate_field(DataType::BigInt);
@@ -71,6 +69,12 @@ impl PlanFactory {
         *step = std::mem::take(step).join(JoinKind::Inner, maximum, Vec::new(), None);
         index
     }
+}
+
+pub(super) fn reads_working_table(plan: &Plan, recursive: &Recursive) -> bool {
+    plan.contains_operator(
+        &|source| matches!(source, Plan::Reference { id, .. } if *id == recursive.id),
+    )
 }
 
 /// Makes `plan` output the last `count` columns of a reference to `relation`, and returns them.

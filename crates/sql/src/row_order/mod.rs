@@ -10,6 +10,7 @@
 
 mod expose;
 mod iteration;
+mod ranked_recursion;
 
 use cutwise_algebra::{AggregateCall, JoinKind, Plan, SortKey, Window, build_representation_key};
 use cutwise_expression::{ColumnId, Expr};
@@ -19,6 +20,7 @@ use itertools::Itertools;
 use crate::plan_factory::PlanFactory;
 use crate::predicate::{ColumnSet, build_conjunction};
 use crate::properties::check_depth;
+pub use ranked_recursion::needs_ranked_rows;
 
 /// What a consumer needs to know about the order of its input.
 #[derive(Clone, Copy, PartialEq, Eq)]

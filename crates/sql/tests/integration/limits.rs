@@ -34,6 +34,7 @@ fn oversized_statements_are_refused() {
         format!("SELECT 1 FROM meters GROUP BY CUBE ({})", ["id"; 40].join(", ")),
         chain_ctes("SELECT a.id FROM @ a, @ b", 60),
         chain_ctes("SELECT id FROM @ LIMIT 1", 5_000),
+        format!("GRANT SELECT ON meters{} TO a{}", ", meters".repeat(1_500), ", a".repeat(1_500)),
         "SELECT * FROM cyclic_view".into(),
         format!("SELECT 1 FROM meters{}", " JOIN meters".repeat(2_000)),
         format!("SELECT NULL::int{}", "[]".repeat(300_000)),

@@ -156,6 +156,9 @@ fn parse_boolean(text: &str) -> Result<bool> {
 fn parse_integer(text: &str, data_type: &DataType) -> Result<i64> {
     match text.trim_ascii().parse::<i64>() {
         Ok(value) if data_type.get_integer_range().contains(&value) => Ok(value),
+        Ok(value) if *data_type == DataType::Oid && i32::try_from(value).is_ok() => {
+            Ok((value as u32).into())
+        }
         Err(error) if matches!(error.kind(), IntErrorKind::Empty | IntErrorKind::InvalidDigit) => {
             Err(create_syntax_error(text, data_type))
         }
