@@ -93,11 +93,16 @@ async fn describe_fragment(
 ) -> Result<(Header, Vec<ColumnSchema>)> {
     let schemas = fetch_columns(client, &table).await?;
     let columns = schemas.iter().map(describe_column).collect();
-    let query = "SELECT node FROM cutwise.nodes WHERE node = coalesce($1::text, current_node())";
+    let query = "SELECT node, is_retired AND NOT is_sealed FROM cutwise.nodes \
+        WHERE node = coalesce($1::text, current_node())";
     let row = client.query_opt(query, &[&node]).await?;
     let row =
         row.with_context(|| format!("the cluster has no node \"{}\"", node.unwrap_or_default()))?;
-    let node = row.try_get(0)?;
+    let (node, is_joining): (String, bool) = (row.try_get(0)?, row.try_get(1)?);
+    ensure!(
+        !is_joining,
+        "node {node} has not finished joining, so queries may omit its seeded rows"
+    );
     let homes = fetch_homes(client, &table).await?;
     ensure!(
         homes.contains(&node),

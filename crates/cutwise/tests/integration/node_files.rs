@@ -90,3 +90,14 @@ fn node_with_a_stored_catalog_ignores_an_invalid_initial_schema() {
     let cluster = workspace.start_cluster();
     assert_eq!(cluster.nodes[0].run_sql("SELECT count(*) FROM readings").unwrap(), "2");
 }
+
+#[test]
+fn backup_of_a_node_that_has_not_joined_fails() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let node = &cluster.nodes[0];
+    node.run_sql("CREATE TABLE tariffs (id INT)").unwrap();
+    apply_topology(&workspace, node, &prepend_leaf("added"));
+    let arguments = ["backup", "--dsn", &node.dsn, "--table=tariffs", "--node=added", "backup"];
+    assert_failure(workspace.run_cutwise(&arguments), "has not finished joining");
+}
