@@ -27,6 +27,7 @@ use crate::{CatalogChange, CatalogSnapshot};
 const CONSENSUS_FILE: &str = "catalog-consensus";
 const MIN_TERMS_FILE: &str = "catalog-terms";
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
+const DELEGATION_TIMEOUT: Duration = Duration::from_secs(3);
 const UPGRADE_INTERVAL: Duration = Duration::from_secs(5);
 const MISSING_CATALOG_WARNING_DELAY: Duration = Duration::from_secs(10);
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -178,9 +179,28 @@ impl Catalog {
     }
 
     /// Refreshes the snapshot once after a start, a pause or a partition, if a majority of the voters
-    /// is reachable. Call it before checking a password.
+    /// is reachable, and awaits the roles that are being committed. Call it before checking a password.
     pub async fn refresh_after_interruption(&self) {
         self.interruptions.refresh_catalog(self).await;
+        self.wait_for_delegated_changes(|old, new| {
+            old.roles != new.roles || old.access.settings != new.access.settings
+        })
+        .await;
+    }
+
+    /// Waits for the end of the current [`CatalogSnapshot::list_delegated_changes`]. The wait is
+    /// bounded, because an operator may have to log in and inspect the cluster to end them.
+    pub async fn wait_for_delegated_changes(
+        &self,
+        is_relevant: impl Fn(&CatalogSnapshot, &CatalogSnapshot) -> bool,
+    ) {
+        let ids = self.get_snapshot().list_delegated_changes(is_relevant);
+        if !ids.is_empty() && self.interruptions.reaches_majority() {
+            let end = self.history.wait_for_snapshot(|snapshot| {
+                ids.iter().all(|id| !snapshot.prepared_transactions.contains_key(id))
+            });
+            let _ = timeout(DELEGATION_TIMEOUT, end).await;
+        }
     }
 
     /// As [`Self::refresh_after_interruption`], but only after a pause. Call it before each statement.

@@ -42,6 +42,11 @@ pub(crate) fn decode_since_version_4<'de, D: Deserializer<'de>, T: Deserialize<'
     if DECODED_VERSION.get() < 4 { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
+/// Returns the format of the value that this thread is decoding.
+pub(crate) fn get_decoded_version() -> u8 {
+    DECODED_VERSION.get()
+}
+
 fn decode_value<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T> {
     DECODED_VERSION.set(version);
     let value = decode_message(bytes);

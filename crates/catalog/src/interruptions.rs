@@ -86,7 +86,7 @@ impl InterruptionMonitor {
         state.reconnection_deadline
     }
 
-    fn reaches_majority(&self) -> bool {
+    pub fn reaches_majority(&self) -> bool {
         2 * self.history.list_reachable_voters().len() > self.history.get_snapshot().voters.len()
     }
 }

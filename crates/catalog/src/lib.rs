@@ -21,6 +21,7 @@ mod placement;
 mod recovery_state;
 mod seed_record;
 mod snapshot;
+mod stored_views;
 mod table_replacement;
 mod transactions;
 mod transfer;

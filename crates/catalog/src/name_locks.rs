@@ -9,7 +9,7 @@ use cutwise_types::{NodeId, NodeSet, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::transactions::create_conflict_error;
-use crate::{CatalogSnapshot, PreparedTransaction};
+use crate::{CatalogSnapshot, PreparedTransaction, TransactionStep};
 
 /// The names that no other statement may use until a prepared transaction ends.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +57,15 @@ impl CatalogSnapshot {
         nodes.intersection(&self.list_started_nodes()).difference(&self.recovery.lost_nodes)
     }
 
+    /// Returns the ids of the transactions whose rows may be visible already, if `is_relevant` holds
+    /// for this version and the one after their commit.
+    pub fn list_delegated_changes(&self, is_relevant: impl Fn(&Self, &Self) -> bool) -> Vec<u64> {
+        let transactions = self.prepared_transactions.iter();
+        let ids = transactions.filter_map(|(&id, prepared)| prepared.marker_table.map(|_| id));
+        let preview_commit = |id| self.preview_change(&TransactionStep::Commit.apply_to(id));
+        ids.filter(|&id| preview_commit(id).is_ok_and(|next| is_relevant(self, &next))).collect()
+    }
+
     /// Records that a transaction has dropped `name`, or fails if it reuses it without a lock.
     pub(crate) fn track_dropped_name(
         &mut self,
@@ -76,6 +85,11 @@ impl CatalogSnapshot {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Returns the nodes that have not confirmed the `DROP` of some name.
+    pub fn list_dropped_name_users(&self) -> NodeSet {
+        self.dropped_names.values().flat_map(|dropped| dropped.nodes.iter()).collect()
     }
 
     /// Whether `ReleaseNames` with `version` and `nodes` has an effect.

@@ -61,6 +61,7 @@ pub struct CatalogSnapshot {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct View {
     pub name: String,
     /// `None` in a catalog that was stored without it.

@@ -11,7 +11,7 @@ use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{AccessChange, CatalogChange, CatalogSnapshot, NameLocks};
+use crate::{AccessChange, CatalogChange, CatalogSnapshot, NameLocks, View};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchemaTransaction {
@@ -225,6 +225,7 @@ impl CatalogSnapshot {
 
     /// Logged transactions contain these values, so the hashed bytes are part of the format.
     fn compute_relation_fingerprint(&self, name: &str) -> u64 {
-        xxh3_64(&encode_message(&(self.tables.get(name), self.views.get(name))))
+        let view = self.views.get(name).map(View::without_format_mark);
+        xxh3_64(&encode_message(&(self.tables.get(name), view)))
     }
 }

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::Node;
+use crate::dropped_tables::release_abandoned_tables;
 use crate::lost_nodes::find_final_position;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,7 +69,12 @@ pub async fn resolve_abandoned_transactions(node: Node) {
         for error in join_all(resolutions).await.into_iter().filter_map(Result::err) {
             tracing::debug!(%error, "cannot resolve a prepared transaction yet");
         }
-        let _ = timeout(RETRY_INTERVAL, registrations.changed()).await;
+        tokio::select! {
+            biased;
+            _ = timeout(RETRY_INTERVAL, registrations.changed()) => {}
+            // A forced removal may follow the declaration at once.
+            _ = snapshots.wait_for(|next| next.recovery.lost_nodes != catalog.recovery.lost_nodes) => {}
+        }
     }
 }
 
@@ -92,7 +98,11 @@ async fn resolve_transaction(
         Some(false) => TransactionStep::Abort { is_delegated: prepared.marker_table.is_some() },
         None => return Ok(()),
     };
-    node.catalog.propose(step.apply_to(id)).await.map(drop)
+    node.catalog.propose(step.apply_to(id)).await?;
+    if is_committed == Some(true) {
+        node.spawn_task(release_abandoned_tables(node.clone(), id));
+    }
+    Ok(())
 }
 
 /// Returns whether a transaction whose session on this node has ended is committed.

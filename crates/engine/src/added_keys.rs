@@ -35,7 +35,10 @@ impl Session {
             )
         });
         let Statement::Query(query) = binding.await? else { unreachable!("the text is a query") };
+        // The transaction copies none of these rows, and its commit checks them again.
+        let read_fragments = self.transaction.read_fragments.clone();
         let rows = self.evaluate_plan(query.plan).await?.to_rows();
+        self.transaction.read_fragments = read_fragments;
         let Some(row) = rows.first() else { return Ok(()) };
         let (state, problem) = match row[1] {
             Value::Boolean(true) => (SqlState::NOT_NULL_VIOLATION, "a NULL"),

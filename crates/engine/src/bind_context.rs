@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use crate::Node;
 use crate::activity::{ActivityFilter, ActivityReport};
 use crate::cursors::create_missing_cursor_error;
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::prepared::PreparedStatements;
 use crate::readable_nodes::NodeSelection;
 use crate::settings::{SCOPE, Settings};
@@ -41,6 +43,10 @@ pub struct SessionContext {
     /// The names of the schema `public` that the binder has looked up.
     pub resolved_names: Arc<Mutex<BTreeSet<String>>>,
     pub node_selection: Arc<NodeSelection>,
+    /// The nodes that each table's scans without a home have selected.
+    pub empty_scans: Arc<Mutex<BTreeMap<TableId, NodeSet>>>,
+    /// Whether the binder has read a system table that lists definitions, roles or privileges.
+    pub lists_catalog: Arc<AtomicBool>,
     /// What the binder has asked of `activity`.
     pub requested_activity: Arc<Mutex<ActivityFilter>>,
     pub activity: Option<Arc<ActivityReport>>,
@@ -65,6 +71,8 @@ impl SessionContext {
             bound_views: Arc::default(),
             resolved_names: Arc::default(),
             node_selection: Arc::default(),
+            empty_scans: Arc::default(),
+            lists_catalog: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
             process_id: 0,
@@ -159,6 +167,12 @@ impl BindContext for SessionContext {
 
     fn record_pruned_homes(&self, table: TableId, homes: &NodeSet) {
         self.node_selection.record_pruned_homes(table, homes);
+    }
+
+    fn record_empty_scan(&self, table: TableId, nodes: &NodeSet) {
+        if table < FIRST_PROVISIONAL_TABLE_ID {
+            self.empty_scans.lock().entry(table).or_default().extend(nodes.iter());
+        }
     }
 
     fn evaluate_constant_plan(&self, plan: &Plan) -> Result<Batch> {

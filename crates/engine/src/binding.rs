@@ -1,19 +1,23 @@
 //! Binds a session's statements, and fetches what the binder finds missing.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cutwise_runtime::run_compute_unless;
 use cutwise_sql::{Parameter, ParsedStatement, Statement};
 use cutwise_types::{Result, SqlState};
+use tokio::time::{Instant, sleep};
 
 use crate::activity::{ActivityFilter, ActivityReport};
 use crate::bind_context::SessionContext;
 use crate::readable_nodes::NodeSelection;
+use crate::settings::UNAVAILABLE_TIMEOUT;
 use crate::{Command, Session};
 
 /// Bounds the delay of an error for a misspelled name while the catalog's voters are unreachable.
 pub const CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(8);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const UNKNOWN_NAME_STATES: [SqlState; 3] =
     [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::UNAVAILABLE];
 
@@ -53,6 +57,8 @@ impl Session {
         self.node.catalog.refresh_after_pause().await;
         let bind = Arc::new(bind);
         let (mut is_catalog_current, mut knows_all_nodes) = (false, self.node.knows_all_nodes());
+        let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        let mut has_awaited_commits = false;
         loop {
             self.check_login()?;
             if !command.ends_transaction() {
@@ -67,18 +73,39 @@ impl Session {
             self.bound_catalog = context.catalog.clone();
             self.bound_views = context.bound_views.clone();
             let resolved_names = context.resolved_names.clone();
+            let (empty_scans, lists_catalog) =
+                (context.empty_scans.clone(), context.lists_catalog.clone());
             self.node_selection = context.node_selection.clone();
             self.requested_activity = context.requested_activity.clone();
             let (bind, command, is_short) =
                 (bind.clone(), command.clone(), command.is_cheap_to_bind());
             let result =
                 run_compute_unless(is_short, move || bind(command.get_statement(), &context)).await;
-            let lock = resolved_names
-                .lock()
-                .iter()
-                .find_map(|name| self.find_name_lock(&self.bound_catalog, name));
+            let lock = self.find_statement_lock(&resolved_names.lock());
             if let Some(lock) = lock {
                 self.wait_for_name_lock(lock).await?;
+                continue;
+            }
+            if lists_catalog.load(Ordering::Relaxed)
+                && !std::mem::replace(&mut has_awaited_commits, true)
+                && !self.bound_catalog.prepared_transactions.is_empty()
+            {
+                self.node.catalog.wait_for_delegated_changes(|_, _| true).await;
+                continue;
+            }
+            let empty_scans = std::mem::take(&mut *empty_scans.lock());
+            if result.is_ok() && !is_catalog_current && !empty_scans.is_empty() {
+                match Box::pin(self.node.confirm_empty_scans(&empty_scans)).await {
+                    Ok(())
+                        if self.node.catalog.get_snapshot().version
+                            == self.bound_catalog.version =>
+                    {
+                        return result;
+                    }
+                    Ok(()) => {}
+                    Err(error) if Instant::now() >= deadline => return Err(error),
+                    Err(_) => sleep(RETRY_INTERVAL).await,
+                }
                 continue;
             }
             let error = match result {
@@ -119,6 +146,8 @@ impl Session {
             node_selection: Arc::new(NodeSelection::with_excluded_homes(
                 self.excluded_homes.clone(),
             )),
+            empty_scans: Arc::default(),
+            lists_catalog: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
             process_id: self.entry.process_id,

@@ -270,7 +270,7 @@ pub(crate) fn convert_damage_error(error: Error) -> Error {
 }
 
 /// Returns the definition in `catalog` of a table that the transaction wrote to.
-fn find_committed_table(
+pub(crate) fn find_committed_table(
     catalog: &CatalogSnapshot,
     written: &TableSchema,
 ) -> Result<Arc<TableSchema>> {

@@ -1,6 +1,7 @@
 //! Schema and role changes. Each statement of a transaction sees them applied to the current
 //! catalog, and the commit proposes them together.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot, View};
@@ -8,6 +9,7 @@ use cutwise_runtime::run_compute;
 use cutwise_sql::Statement;
 use cutwise_types::{Error, Result, TableId};
 
+use crate::foreign_keys::build_key_removals;
 use crate::retention::may_lack_unit;
 use crate::roles::{build_access_changes, describe_kept_privilege};
 use crate::{Session, StatementResult};
@@ -32,7 +34,13 @@ impl Session {
             }
         }
         self.expect_bound_relations(&mut statement);
-        let base = self.node.catalog.refresh().await?;
+        let mut base = self.node.catalog.refresh().await?;
+        while let Some(lock) = self.find_role_lock(&base, &BTreeSet::new()) {
+            self.wait_for_name_lock(lock).await?;
+            self.check_login()?;
+            base = self.node.catalog.get_snapshot();
+        }
+        self.transaction.writes.rebase_grants(&base);
         // The refresh may have revealed a demotion.
         self.authorize_write(&statement)?;
         let is_administrator = self.is_administrator();
@@ -54,7 +62,9 @@ impl Session {
         };
         let is_first_ddl = self.transaction.writes.ddl.changes.is_empty();
         for change in changes.into_iter().chain(confirmation) {
-            catalog = self.record_change(change, &base, catalog)?;
+            for change in build_key_removals(&catalog, &change).into_iter().chain([change]) {
+                catalog = self.record_change(change, &base, catalog)?;
+            }
         }
         if let Some(statement) = &access_statement {
             self.notices.extend(describe_kept_privilege(statement, &catalog));
@@ -85,6 +95,7 @@ impl Session {
     pub(crate) fn replay_ddl(&mut self) -> Result<()> {
         let (writes, current) = (&mut self.transaction.writes, self.node.catalog.get_snapshot());
         if writes.base_catalog.as_ref().is_some_and(|base| base.version != current.version) {
+            writes.rebase_grants(&current);
             let catalog = current.preview_transaction(&writes.ddl, FIRST_PROVISIONAL_TABLE_ID)?;
             (writes.base_catalog, writes.catalog) = (Some(current), Some(Arc::new(catalog)));
         }
@@ -94,9 +105,17 @@ impl Session {
     /// Makes the transaction depend on the definitions that the binder used for `statement`.
     fn expect_bound_relations(&mut self, statement: &mut Statement) {
         let names = match statement {
-            Statement::ReplaceTable { old: table, .. } | Statement::SetRetention { table, .. } => {
-                vec![&table.name]
+            Statement::CreateTable { schema, .. }
+                if !self.bound_catalog.has_relation(&schema.name) =>
+            {
+                schema.foreign_keys.iter().map(|key| &key.referenced_table).collect()
             }
+            Statement::ReplaceTable { old, new } => {
+                let new_keys =
+                    new.foreign_keys.iter().filter(|key| !old.foreign_keys.contains(key));
+                new_keys.map(|key| &key.referenced_table).chain([&old.name]).collect()
+            }
+            Statement::SetRetention { table, .. } => vec![&table.name],
             Statement::CreateView { name, dependencies, .. } => {
                 // The other relations are system tables.
                 dependencies.retain(|name| self.bound_catalog.has_relation(name));
@@ -105,7 +124,7 @@ impl Session {
             _ => Vec::new(),
         };
         let base = self.get_base_catalog();
-        names.into_iter().for_each(|name| self.transaction.writes.ddl.expect_relation(&base, name));
+        names.into_iter().for_each(|name| self.transaction.writes.expect_relation(&base, name));
     }
 
     /// Adds `change` to the transaction, and returns `catalog` after it. `catalog` is the committed
@@ -146,17 +165,19 @@ impl Session {
                     .and_modify(|table| Arc::make_mut(table).schema = new.clone());
                 vec![&new.name]
             }
+            Access(AccessChange::SetPrivileges { relations: Some(names), .. }) => {
+                names.iter().collect()
+            }
             Access(AccessChange::SetPrivileges { relations, .. }) => {
                 let names = catalog.tables.keys().chain(catalog.views.keys());
-                relations.get_or_insert_with(|| names.cloned().collect()).iter().collect()
+                names.clone().for_each(|name| writes.expect_implicit_relation(base, name));
+                *relations = Some(names.cloned().collect());
+                Vec::new()
             }
             _ => Vec::new(),
         };
         let dropped_views = catalog.views.keys().filter(|name| !changed.views.contains_key(*name));
-        names
-            .into_iter()
-            .chain(dropped_views)
-            .for_each(|name| writes.ddl.expect_relation(base, name));
+        names.into_iter().chain(dropped_views).for_each(|name| writes.expect_relation(base, name));
         writes.tables.retain(|&id, _| {
             changed.get_table_by_id(id).is_some() || catalog.get_table_by_id(id).is_none()
         });

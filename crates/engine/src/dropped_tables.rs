@@ -4,78 +4,105 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot};
-use cutwise_execution::format_node_names;
+use cutwise_catalog::{CatalogChange, CatalogSnapshot};
 use cutwise_types::{NodeSet, Result, TableSchema};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::catalog_barrier::run_catalog_barrier;
 use crate::{Node, Session};
 
 /// How long a `DROP` waits for unconfirmed homes. A home that has just died is sealed in this time.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_NAME_RELEASE_DELAY: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Returns when every reachable node has `version`, which includes the transaction
-    /// `transaction_id`. A fragment is released only here, before the client gets its reply, so
-    /// every write in it is concurrent with the `DROP` or precedes it.
+    /// `transaction_id`, and tells the client of the other nodes.
     pub(crate) async fn propagate_transaction(
         &mut self,
         transaction_id: u64,
         version: u64,
     ) -> Result<()> {
-        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
-        loop {
-            let report = run_catalog_barrier(&self.node, version).await;
-            let mut catalog = self.node.catalog.get_snapshot();
-            let confirmed_homes = report.list_confirmed_homes(&catalog);
-            let mut changes = Vec::new();
-            for table in catalog.list_dropped_tables(transaction_id) {
-                let homes = catalog.list_homes(table).intersection(&confirmed_homes);
-                if !homes.is_empty() {
-                    changes.push(CatalogChange::ReleaseFragments { table_id: table.id, homes });
-                }
-            }
-            let nodes = report.list_informed_nodes(&catalog);
-            if catalog.can_release_names(version, &nodes) {
-                changes.push(CatalogChange::ReleaseNames { version, nodes: nodes.clone() });
-            }
-            if !changes.is_empty() {
-                catalog = self.node.catalog.propose(CatalogChange::Batch(changes)).await?;
-                run_catalog_barrier(&self.node, catalog.version).await;
-            }
-            let kept_tables = catalog.list_dropped_tables(transaction_id);
-            if kept_tables.is_empty() || Instant::now() >= deadline {
-                let notices = kept_tables.iter().map(|table| describe_kept_table(&catalog, table));
-                self.notices.extend(notices);
-                self.warn_of_kept_access(&catalog, &nodes);
-                return Ok(());
-            }
-            sleep(RETRY_INTERVAL).await;
-        }
+        let informed_nodes = release_dropped_tables(&self.node, transaction_id, version).await?;
+        let catalog = self.node.catalog.get_snapshot();
+        let kept_tables = catalog.list_dropped_tables(transaction_id);
+        self.notices.extend(kept_tables.iter().map(|table| describe_kept_table(&catalog, table)));
+        self.warn_of_uninformed_nodes(&catalog, &informed_nodes);
+        Ok(())
     }
+}
 
-    /// A change of access does not wait for a node that is cut off, so that it protects the others.
-    fn warn_of_kept_access(&mut self, catalog: &CatalogSnapshot, informed_nodes: &NodeSet) {
-        use {AccessChange::*, CatalogChange::*};
-        let restricts_access =
-            self.transaction.writes.ddl.changes.iter().any(|change| match change {
-                AlterRole { name, .. }
-                | DropRole { name, .. }
-                | Access(SetMembership { role: name, is_member: false, .. }) => {
-                    self.get_base_catalog().roles.contains_key(name)
-                }
-                change => matches!(change, Access(SetPrivileges { is_granted: false, .. })),
-            });
-        let nodes = catalog.list_started_nodes().difference(&catalog.recovery.lost_nodes);
-        let nodes = nodes.difference(informed_nodes);
-        if restricts_access && !nodes.is_empty() {
-            self.warnings.push(format!(
-                "nodes that have not confirmed the change ({}) keep the old roles and privileges \
-                 until they reconnect",
-                format_node_names(&catalog.topology, &nodes)
-            ));
+/// Returns the nodes that have confirmed `version`. A fragment with rows is released only here, while
+/// no client has been told that the `DROP` succeeded. Every write in it is therefore concurrent with
+/// the `DROP` or precedes it.
+async fn release_dropped_tables(node: &Node, transaction_id: u64, version: u64) -> Result<NodeSet> {
+    let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+    loop {
+        let report = run_catalog_barrier(node, version).await;
+        let mut catalog = node.catalog.get_snapshot();
+        let confirmed_homes = report.list_confirmed_homes(&catalog);
+        let mut changes = Vec::new();
+        for table in catalog.list_dropped_tables(transaction_id) {
+            let homes = catalog.list_homes(table).intersection(&confirmed_homes);
+            if !homes.is_empty() {
+                changes.push(CatalogChange::ReleaseFragments { table_id: table.id, homes });
+            }
+        }
+        let nodes = report.list_informed_nodes(&catalog);
+        if catalog.can_release_names(version, &nodes) {
+            changes.push(CatalogChange::ReleaseNames { version, nodes: nodes.clone() });
+        }
+        if !changes.is_empty() {
+            catalog = node.catalog.propose(CatalogChange::Batch(changes)).await?;
+            run_catalog_barrier(node, catalog.version).await;
+        }
+        if catalog.list_dropped_tables(transaction_id).is_empty() || Instant::now() >= deadline {
+            return Ok(nodes);
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Releases the dropped tables of a transaction whose client gets no success, if it commits soon.
+/// The timeout keeps the rows that a cut-off home acknowledges long after the `DROP`.
+pub async fn release_abandoned_tables(node: Node, transaction_id: u64) {
+    let release = async {
+        let mut snapshots = node.catalog.watch_snapshot();
+        let commit =
+            snapshots.wait_for(|catalog| !catalog.list_dropped_tables(transaction_id).is_empty());
+        let Ok(version) = commit.await.map(|catalog| catalog.version) else { return };
+        if let Err(error) = release_dropped_tables(&node, transaction_id, version).await {
+            tracing::debug!(%error, "cannot release the tables of an interrupted DROP");
+        }
+    };
+    let _ = timeout(2 * CONFIRMATION_TIMEOUT, release).await;
+}
+
+/// Frees the names of dropped relations once the nodes that missed their `DROP` have learned of it.
+pub async fn release_dropped_names(node: Node) {
+    let mut snapshots = node.catalog.watch_snapshot();
+    let is_user =
+        |catalog: &CatalogSnapshot| catalog.list_dropped_name_users().contains(node.get_id());
+    while snapshots.wait_for(|catalog| is_user(catalog)).await.is_ok() {
+        let mut delay = CONFIRMATION_TIMEOUT;
+        while timeout(delay, snapshots.wait_for(|catalog| !is_user(catalog))).await.is_err() {
+            delay = MAX_NAME_RELEASE_DELAY.min(2 * delay);
+            let (catalog, links) = (node.catalog.get_snapshot(), node.mesh.get_link_state());
+            // One barrier confirms all of them.
+            let users = catalog.list_dropped_name_users().intersection(links.get_reachable_nodes());
+            if users.first() != Some(node.get_id()) {
+                continue;
+            }
+            let (version, report) =
+                (catalog.version, run_catalog_barrier(&node, catalog.version).await);
+            let nodes = report.list_informed_nodes(&node.catalog.get_snapshot());
+            if catalog.can_release_names(version, &nodes)
+                && let Err(error) =
+                    node.catalog.propose(CatalogChange::ReleaseNames { version, nodes }).await
+            {
+                tracing::debug!(%error, "cannot release the names of dropped relations yet");
+            }
         }
     }
 }

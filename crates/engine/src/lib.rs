@@ -17,9 +17,12 @@ mod ddl;
 mod diverged_tables;
 mod dml;
 mod dropped_tables;
+mod empty_scans;
 mod expiry_clock;
 mod export;
+mod foreign_keys;
 mod genesis;
+mod implicit_relations;
 mod login;
 mod loss_warnings;
 mod lost_nodes;
@@ -46,6 +49,7 @@ mod temporary_tables;
 #[cfg(feature = "testing")]
 mod test_cluster;
 mod transaction;
+mod uninformed_nodes;
 mod upsert;
 mod write_set;
 

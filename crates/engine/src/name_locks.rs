@@ -1,6 +1,9 @@
 //! Makes statements wait for the names that a prepared transaction has locked.
 
+use std::collections::BTreeSet;
+
 use cutwise_catalog::CatalogSnapshot;
+use cutwise_sql::Privilege;
 use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
 use tokio::time::timeout;
 
@@ -9,6 +12,8 @@ use crate::settings::UNAVAILABLE_TIMEOUT;
 
 /// Another transaction's lock on `name`.
 pub struct NameLock {
+    /// `relation` or `role`.
+    kind: &'static str,
     name: String,
     transaction_id: u64,
     coordinator: NodeId,
@@ -21,7 +26,43 @@ impl Session {
                 Some(id) != self.transaction.prepared_id
                     && prepared.locks_name(name, Some(self.node.get_id()))
             })?;
-        Some(NameLock { name: name.to_owned(), transaction_id, coordinator: prepared.coordinator })
+        let (name, coordinator) = (name.to_owned(), prepared.coordinator);
+        Some(NameLock { kind: "relation", name, transaction_id, coordinator })
+    }
+
+    /// Returns a lock that delays a statement for which the binder has looked up `names`. One that
+    /// uses no relation waits for no role, so that `ALTER CLUSTER` can end an undecided transaction.
+    pub(crate) fn find_statement_lock(&self, names: &BTreeSet<String>) -> Option<NameLock> {
+        let catalog = &self.bound_catalog;
+        if catalog.prepared_transactions.is_empty() {
+            return None;
+        }
+        names.iter().find_map(|name| self.find_name_lock(catalog, name)).or_else(|| {
+            names.iter().find(|name| catalog.has_relation(name))?;
+            self.find_role_lock(&self.get_base_catalog(), names)
+        })
+    }
+
+    /// Returns a lock if the rows of a transaction may be visible before its change of the session's
+    /// role, or of that role's privileges on `names`.
+    pub(crate) fn find_role_lock(
+        &self,
+        catalog: &CatalogSnapshot,
+        names: &BTreeSet<String>,
+    ) -> Option<NameLock> {
+        let role = &*self.login.as_ref()?.user;
+        let transaction_ids = catalog.list_delegated_changes(|old, new| {
+            let changes_privileges = |name: &String| {
+                Privilege::ALL.map(Privilege::get_name).iter().any(|privilege| {
+                    old.has_privilege(role, name, privilege)
+                        != new.has_privilege(role, name, privilege)
+                })
+            };
+            old.roles.get(role) != new.roles.get(role) || names.iter().any(changes_privileges)
+        });
+        let transaction_id = *transaction_ids.first()?;
+        let coordinator = catalog.prepared_transactions[&transaction_id].coordinator;
+        Some(NameLock { kind: "role", name: role.to_owned(), transaction_id, coordinator })
     }
 
     /// Returns a lock on one of `tables` in the committed `catalog`.
@@ -48,7 +89,8 @@ impl Session {
     /// A transaction that holds locks itself fails with 40001, so that no two wait for each other.
     pub(crate) async fn wait_for_name_lock(&mut self, lock: NameLock) -> Result<()> {
         let message = format!(
-            "relation \"{}\" is locked until the outcome of a schema change on node {} is known",
+            "{} \"{}\" is locked until the outcome of a schema change on node {} is known",
+            lock.kind,
             lock.name,
             self.node.mesh.get_topology().get_name(lock.coordinator)
         );

@@ -20,7 +20,7 @@ use crate::abandoned_transactions::{CommittingTransactions, resolve_abandoned_tr
 use crate::activity::{SessionRegistry, serve_activity_requests};
 use crate::catalog_barrier::serve_catalog_barriers;
 use crate::diverged_tables::import_diverged_copies;
-use crate::dropped_tables::inspect_dropped_fragments;
+use crate::dropped_tables::{inspect_dropped_fragments, release_dropped_names};
 use crate::expiry_clock::ExpiryClock;
 use crate::membership::{
     cancel_abandoned_removals, refresh_initial_catalog, serve_membership_requests,
@@ -207,6 +207,7 @@ impl Node {
         node.spawn_task(serve_routed_writes(node.clone()));
         node.spawn_task(cancel_abandoned_removals(node.clone()));
         node.spawn_task(refresh_initial_catalog(node.clone()));
+        node.spawn_task(release_dropped_names(node.clone()));
         node.spawn_task(inspect_dropped_fragments(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));
         node.spawn_task(import_diverged_copies(node.clone()));

@@ -30,10 +30,19 @@ pub struct NodeSelection {
     excluded_homes: NodeSet,
     /// Set when the statement must start again.
     next_excluded_homes: OnceLock<NodeSet>,
+    /// In a remote session, the nodes that the client's node saw as readable.
+    routed_nodes: Option<NodeSet>,
+    /// Those of them that became unreadable. Only the client's node can bind the statement again.
+    lost_routed_nodes: OnceLock<NodeSet>,
 }
 
 fn list_readable_nodes(state: &LinkState) -> NodeSet {
     state.get_reachable_nodes().difference(state.get_unreadable_nodes())
+}
+
+fn create_outage_error(topology: &Topology, lost_homes: &NodeSet) -> Error {
+    let names = format_node_names(topology, lost_homes);
+    Error::new(SqlState::UNAVAILABLE, format!("{names} became unreadable during the statement"))
 }
 
 impl NodeSelection {
@@ -48,6 +57,26 @@ impl NodeSelection {
 
     pub fn with_excluded_homes(excluded_homes: NodeSet) -> Self {
         Self { excluded_homes, ..Self::default() }
+    }
+
+    pub fn with_routed_nodes(nodes: NodeSet) -> Self {
+        Self { routed_nodes: Some(nodes).filter(|nodes| !nodes.is_empty()), ..Self::default() }
+    }
+
+    pub fn get_lost_routed_nodes(&self) -> Option<NodeSet> {
+        self.lost_routed_nodes.get().cloned()
+    }
+
+    /// Returns the nodes that the statement saw as readable, if it has read `cutwise.nodes`.
+    pub fn list_seen_nodes(&self) -> Option<NodeSet> {
+        let own_nodes = || self.link_state.get().map(|state| self.list_selectable_nodes(state));
+        self.routed_nodes.clone().or_else(own_nodes)
+    }
+
+    /// Makes the statement start again without `lost_homes`, which another node could not read.
+    pub fn exclude_homes(&self, topology: &Topology, lost_homes: &NodeSet) -> Error {
+        self.next_excluded_homes.get_or_init(|| self.excluded_homes.union(lost_homes));
+        create_outage_error(topology, lost_homes)
     }
 
     /// Returns the nodes for which `is_readable` is true.
@@ -66,10 +95,10 @@ impl NodeSelection {
         node: &Node,
         request: &QueryRequest,
     ) -> impl Future<Output = Error> + use<> {
-        let watch = self.link_state.get().map(|state| {
+        let watch = self.list_seen_nodes().map(|nodes| {
             let homes: NodeSet =
                 request.plan.list_scans().iter().flat_map(|scan| scan.homes.iter()).collect();
-            (homes.intersection(&self.list_selectable_nodes(state)), node.mesh.watch_link_state())
+            (homes.intersection(&nodes), node.mesh.watch_link_state())
         });
         let (mut unavailable_homes, topology) =
             (request.unavailable_homes.subscribe(), request.catalog.topology.clone());
@@ -97,12 +126,11 @@ impl NodeSelection {
                 Some(lost_homes) = find_unavailable_homes => (self.excluded_homes.union(&lost_homes), lost_homes),
                 else => std::future::pending().await,
             };
-            self.next_excluded_homes.get_or_init(|| excluded_homes);
-            let names = format_node_names(&topology, &lost_homes);
-            Error::new(
-                SqlState::UNAVAILABLE,
-                format!("{names} became unreadable during the statement"),
-            )
+            match self.routed_nodes {
+                Some(_) => self.lost_routed_nodes.get_or_init(|| lost_homes.clone()),
+                None => self.next_excluded_homes.get_or_init(|| excluded_homes),
+            };
+            create_outage_error(&topology, &lost_homes)
         }
     }
 

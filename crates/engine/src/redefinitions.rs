@@ -73,7 +73,9 @@ impl Session {
     pub(crate) fn check_read_definitions(&self) -> Result<()> {
         let expected = &self.transaction.writes.ddl.expected_relations;
         for (name, read) in &self.transaction.read_definitions.expected_relations {
-            if expected.get(name).is_some_and(|fingerprint| fingerprint != read) {
+            if expected.get(name).is_some_and(|fingerprint| fingerprint != read)
+                && !self.transaction.writes.implicit_relations.contains(name)
+            {
                 let message = format!(
                     "a concurrent transaction changed \"{name}\" after this one had read it"
                 );

@@ -11,33 +11,52 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cutwise_catalog::{CatalogChange, CatalogSnapshot, NameLocks, TransactionStep};
+use cutwise_catalog::{CatalogSnapshot, NameLocks, SchemaTransaction, TransactionStep};
 use cutwise_types::{Error, Result, SqlState};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Session;
 use crate::abandoned_transactions::CommitRegistration;
 use crate::commit::Progress;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::dropped_tables::release_abandoned_tables;
 use crate::redefinitions::Redefinitions;
 use crate::settings::UNAVAILABLE_TIMEOUT;
 
 impl Session {
     pub(crate) async fn commit_schema_changes(&mut self, progress: &mut Progress) -> Result<()> {
         self.check_read_definitions()?;
-        let mut registration = CommitRegistration::new(&self.node);
+        let registration = CommitRegistration::new(&self.node);
+        let (node, id) = (self.node.clone(), registration.id);
+        let (success_sender, success) = oneshot::channel();
+        self.node.spawn_task(async move {
+            if success.await.is_err() {
+                release_abandoned_tables(node, id).await;
+            }
+        });
+        self.run_commit_steps(registration, progress).await?;
+        let _ = success_sender.send(());
+        Ok(())
+    }
+
+    async fn run_commit_steps(
+        &mut self,
+        mut registration: CommitRegistration,
+        progress: &mut Progress,
+    ) -> Result<()> {
         let id = registration.id;
         let buffered_writes = self.transaction.writes.tables.clone();
         let staged_writes = self.stage_writes().await?;
         self.replay_ddl()?;
+        self.check_new_references()?;
         let writes = &self.transaction.writes;
         let redefinitions =
             Redefinitions::find(&self.get_base_catalog(), &self.get_catalog(), &self.transaction);
-        let (transaction, has_rows) = (writes.ddl.clone(), !writes.tables.is_empty());
+        let has_rows = !writes.tables.is_empty();
         if redefinitions.names.is_empty() && !has_rows {
             progress.is_in_flight = true;
-            let change = TransactionStep::Apply(transaction).apply_to(id);
-            let catalog = self.propose_after_conflicts(change).await?;
+            let catalog = self.propose_after_conflicts(id, TransactionStep::Apply).await?;
             self.record_schema_commit(progress);
             return self.propagate_transaction(id, catalog.version).await;
         }
@@ -49,8 +68,13 @@ impl Session {
             // A transaction whose rows must be refused takes no lock.
             drop(self.node.begin_write().await?);
         }
-        let step = TransactionStep::Prepare { transaction, coordinator: self.node.get_id(), locks };
-        let mut catalog = self.propose_after_conflicts(step.apply_to(id)).await?;
+        let coordinator = self.node.get_id();
+        let build_step = |transaction| TransactionStep::Prepare {
+            transaction,
+            coordinator,
+            locks: locks.clone(),
+        };
+        let mut catalog = self.propose_after_conflicts(id, build_step).await?;
         self.transaction.prepared_id = Some(id);
         if !redefinitions.names.is_empty() {
             // The validation of a key reads the rows that staging took out of the write set.
@@ -104,20 +128,24 @@ impl Session {
         locks
     }
 
-    /// Proposes `change`, and again whenever a prepared transaction that prevented it has ended.
+    /// Proposes the first step of the transaction `id`, and again whenever a prepared transaction
+    /// that prevented it has ended.
     async fn propose_after_conflicts(
         &mut self,
-        change: CatalogChange,
+        id: u64,
+        build_step: impl Fn(SchemaTransaction) -> TransactionStep,
     ) -> Result<Arc<CatalogSnapshot>> {
         let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        let build_change = |ddl: &SchemaTransaction| build_step(ddl.clone()).apply_to(id);
         loop {
-            let error = match self.node.catalog.propose(change.clone()).await {
+            let change = build_change(&self.transaction.writes.ddl);
+            let error = match self.node.catalog.propose(change).await {
                 Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => error,
                 result => return result,
             };
             let catalog = self.node.catalog.refresh().await?;
             self.replay_ddl()?;
-            if catalog.apply_change(&change).is_err() {
+            if catalog.apply_change(&build_change(&self.transaction.writes.ddl)).is_err() {
                 let blockers = &catalog.prepared_transactions;
                 if blockers.is_empty() {
                     return Err(error);

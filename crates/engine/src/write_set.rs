@@ -20,6 +20,8 @@ const MAX_CHECKED_ROW_COUNT: usize = 1 << 16;
 #[derive(Clone, Default)]
 pub struct WriteSet {
     pub ddl: SchemaTransaction,
+    /// The names that `ddl` expects only because it changes the privileges on all relations.
+    pub implicit_relations: BTreeSet<String>,
     /// `base_catalog` with `ddl` applied and with the same version, if there is any DDL.
     pub catalog: Option<Arc<CatalogSnapshot>>,
     pub base_catalog: Option<Arc<CatalogSnapshot>>,

@@ -3,32 +3,41 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cutwise_runtime::encode_message;
 use cutwise_types::{NodeId, Result};
 
 use crate::requests::MetadataRequest;
 use crate::{Content, IndexDefinition, Metadata, Publication, Subject, SubjectId, Version};
 
-const TIMEOUT: Duration = Duration::from_secs(10);
+/// A reply keeps its link busy even after a timeout, and one publication can take minutes as
+/// background traffic. The call fails sooner if the neighbour becomes unreachable.
+const TIMEOUT: Duration = Duration::from_secs(600);
+/// A reply ends with the publication that takes it past this size.
+const REPLY_BYTES: usize = 64 << 10;
 
 pub(crate) async fn adopt_newer_publications(metadata: &Metadata, neighbour: NodeId) -> Result<()> {
-    let versions = metadata
-        .entries
-        .lock()
-        .iter()
-        .map(|(id, entry)| (*id, entry.publication.version))
-        .collect();
-    let request = MetadataRequest::FetchNewerPublications(versions);
-    let publications: Vec<(Subject, Publication)> =
-        metadata.node.call(neighbour, &request, TIMEOUT).await?;
-    for (subject, publication) in publications {
-        if Some(publication.version) > metadata.get_version(&subject) {
-            metadata.store_publication(&subject, publication, None);
+    // A publication that is evicted at once must not be fetched again.
+    let mut versions = BTreeMap::new();
+    loop {
+        versions.extend(
+            metadata.entries.lock().iter().map(|(id, entry)| (*id, entry.publication.version)),
+        );
+        let request = MetadataRequest::FetchNewerPublications(versions.clone());
+        let publications: Vec<(Subject, Publication)> =
+            metadata.node.call(neighbour, &request, TIMEOUT).await?;
+        if publications.is_empty() {
+            return Ok(());
+        }
+        for (subject, publication) in publications {
+            versions.insert(subject.compute_id(), publication.version);
+            if Some(publication.version) > metadata.get_version(&subject) {
+                metadata.store_publication(&subject, publication, None);
+            }
         }
     }
-    Ok(())
 }
 
-/// Leaves out the indexes that the requester may have evicted as unused.
+/// Returns the next part of them. Leaves out the indexes that the requester may have evicted as unused.
 pub(crate) fn list_newer_publications(
     metadata: &Metadata,
     versions: &BTreeMap<SubjectId, Version>,
@@ -41,5 +50,13 @@ pub(crate) fn list_newer_publications(
                 && !matches!(entry.publication.content, Content::OversizeIndex)
         }
     });
-    newer_entries.map(|(_, entry)| ((*entry.subject).clone(), entry.publication.clone())).collect()
+    let (mut publications, mut byte_count) = (Vec::new(), 0);
+    for (_, entry) in newer_entries {
+        publications.push(((*entry.subject).clone(), entry.publication.clone()));
+        byte_count += encode_message(&entry.publication).len();
+        if byte_count >= REPLY_BYTES {
+            break;
+        }
+    }
+    publications
 }

@@ -54,6 +54,8 @@ pub async fn monitor_changes(metadata: Arc<Metadata>) {
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut requester = StatisticsRequester::default();
     metadata.persistence.wait_until_restored().await;
+    // Concurrent requests would each fetch the same publications.
+    let catch_up_lock = Arc::new(tokio::sync::Mutex::new(()));
     for check_index in 0u64.. {
         interval.tick().await;
         let topology = metadata.node.mesh.get_topology();
@@ -61,12 +63,14 @@ pub async fn monitor_changes(metadata: Arc<Metadata>) {
         if (check_index < CATCH_UP_CHECK_COUNT || check_index % CATCH_UP_CHECK_COUNT == 0)
             && let Some(index) =
                 (metadata.node.draw_random() as usize).checked_rem(neighbours.len())
+            && let Ok(guard) = catch_up_lock.clone().try_lock_owned()
         {
             let (follower, neighbour) = (metadata.clone(), neighbours[index]);
             metadata.node.spawn_task(async move {
                 if let Err(error) = adopt_newer_publications(&follower, neighbour).await {
                     tracing::debug!(%error, ?neighbour, "cannot compare metadata versions");
                 }
+                drop(guard);
             });
         }
         requester.request_missing_statistics(&metadata);

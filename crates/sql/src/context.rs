@@ -48,6 +48,10 @@ pub trait BindContext {
     /// Reports `homes`, whose fragments of `table` a predicate on `cutwise_node` excludes.
     fn record_pruned_homes(&self, _table: TableId, _homes: &NodeSet) {}
 
+    /// Reports that a scan of `table` reads no fragment, because it selects only `nodes`, which are
+    /// not homes of that table.
+    fn record_empty_scan(&self, _table: TableId, _nodes: &NodeSet) {}
+
     /// Returns the rows of `plan`, which reads no fragment.
     fn evaluate_constant_plan(&self, _plan: &Plan) -> Result<Batch> {
         Err(Error::unsupported("evaluating a plan without a session"))

@@ -23,7 +23,9 @@ use crate::{Class, ClusterIdentity, Connection, MAX_MESSAGE_BYTES, Mesh, Service
 pub(crate) const PROBE_MAGIC: [u8; 4] = *b"CUTP";
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+/// Applies to each chunk of an update, because the catalog can have any size.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+const CHUNK_BYTES: usize = 16 << 10;
 
 const REPLY_NO_UPDATE: u8 = 0;
 const REPLY_SEND_UPDATE: u8 = 1;
@@ -102,15 +104,14 @@ async fn send_probe(mesh: &Mesh, neighbour: NodeId, update: &TopologyUpdate) -> 
     if reply != REPLY_SEND_UPDATE {
         return Ok(());
     }
-    let transfer = async {
-        let payload = (update.encode_message)();
-        stream.write_u32_le(payload.len() as u32).await?;
-        stream.write_all(&payload).await?;
-        stream.flush().await?;
-        // The neighbour closes the connection when it has everything.
-        stream.read(&mut [0]).await.map(drop)
-    };
-    timeout(TRANSFER_TIMEOUT, transfer).await?
+    let payload = (update.encode_message)();
+    let length = (payload.len() as u32).to_le_bytes();
+    for chunk in [&length[..]].into_iter().chain(payload.chunks(CHUNK_BYTES)) {
+        timeout(TRANSFER_TIMEOUT, stream.write_all(chunk)).await??;
+    }
+    timeout(TRANSFER_TIMEOUT, stream.flush()).await??;
+    // The neighbour closes the connection when it has everything.
+    timeout(TRANSFER_TIMEOUT, stream.read(&mut [0])).await?.map(drop)
 }
 
 /// Answers a caller that has sent [`PROBE_MAGIC`].
@@ -118,7 +119,7 @@ pub(crate) async fn answer_probe(mesh: &Mesh, connection: Connection) -> io::Res
     let Connection { peer, mut stream } = connection;
     let exchange = async {
         if stream.read_u16_le().await? != PROBE_VERSION {
-            return Ok(());
+            return Ok(None);
         }
         // A node that is added again keeps its name, and so its certificate, but not its index.
         let (caller, target) = (stream.read_u16_le().await?, stream.read_u16_le().await?);
@@ -132,15 +133,18 @@ pub(crate) async fn answer_probe(mesh: &Mesh, connection: Connection) -> io::Res
         };
         stream.write_u8(reply).await?;
         stream.flush().await?;
-        if reply == REPLY_SEND_UPDATE {
-            let mut payload = vec![0; MAX_MESSAGE_BYTES.min(stream.read_u32_le().await? as usize)];
-            stream.read_exact(&mut payload).await?;
-            mesh.send(mesh.get_node(), Service::CATALOG, Class::Write, payload.into())
-                .map_err(io::Error::other)?;
+        match reply {
+            REPLY_SEND_UPDATE => stream.read_u32_le().await.map(Some),
+            _ => Ok(None),
         }
-        Ok(())
     };
-    timeout(TRANSFER_TIMEOUT, exchange).await?
+    let Some(byte_count) = timeout(TRANSFER_TIMEOUT, exchange).await?? else { return Ok(()) };
+    let mut payload = vec![0; MAX_MESSAGE_BYTES.min(byte_count as usize)];
+    for chunk in payload.chunks_mut(CHUNK_BYTES) {
+        timeout(TRANSFER_TIMEOUT, stream.read_exact(chunk)).await??;
+    }
+    mesh.send(mesh.get_node(), Service::CATALOG, Class::Write, payload.into())
+        .map_err(io::Error::other)
 }
 
 /// `peer` has the name in the caller's certificate, and `caller` is the index that it claims.

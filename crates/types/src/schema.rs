@@ -74,6 +74,10 @@ pub struct ViewEnvironment {
 }
 
 impl ViewEnvironment {
+    /// Under this key, `column_counts` has the catalog format of an earlier release that stored the
+    /// view. The format stands for the columns that the system tables had in that release.
+    pub const FORMAT_KEY: &str = "cutwise\0";
+
     /// Returns the key in `column_counts` of the table `name` of the schema `cutwise`. It has a
     /// character that no user relation's name has.
     pub fn format_system_key(name: &str) -> String {

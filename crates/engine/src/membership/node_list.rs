@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cutwise_types::{Error, Result, SqlState};
+use cutwise_types::{Error, NodeId, Result, SqlState};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
@@ -44,19 +44,23 @@ impl Node {
         }
     }
 
+    /// Takes the catalog of `other` if the voters have confirmed it since that node's start, and
+    /// returns whether it did.
+    pub(crate) async fn adopt_catalog(&self, other: NodeId) -> bool {
+        let timeout = self.store.get_max_lease();
+        match send_request(self, other, Request::ConfirmNodeList, timeout).await {
+            Ok(version) => self.catalog.wait_for_version(version).await.is_ok(),
+            Err(_) => false,
+        }
+    }
+
     /// Takes the catalog of a reachable node that knows all nodes, and returns whether there is one.
     /// The result holds for one statement, because that node may not know that this one is lost.
     async fn fetch_node_list(&self) -> bool {
-        let (nodes, timeout) =
-            (self.mesh.get_link_state().get_reachable_nodes().clone(), self.store.get_max_lease());
-        let ask_node = |other| send_request::<u64>(self, other, Request::ConfirmNodeList, timeout);
-        let mut replies: FuturesUnordered<_> = nodes.iter().map(ask_node).collect();
-        while let Some(reply) = replies.next().await {
-            if let Ok(version) = reply {
-                return self.catalog.wait_for_version(version).await.is_ok();
-            }
-        }
-        false
+        let nodes = self.mesh.get_link_state().get_reachable_nodes().clone();
+        let replies =
+            FuturesUnordered::from_iter(nodes.iter().map(|other| self.adopt_catalog(other)));
+        replies.any(std::future::ready).await
     }
 }
 

@@ -8,7 +8,7 @@ use cutwise_types::{Batch, Error, NodeId, Result, SqlState, TableId, truncate_te
 
 use super::channel::Channel;
 use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
-use crate::commit::{MAX_QUOTED_CHARACTERS, describe_unknown_outcome};
+use crate::commit::{MAX_QUOTED_CHARACTERS, describe_unknown_outcome, find_committed_table};
 use crate::settings::UNAVAILABLE_TIMEOUT;
 use crate::{Session, StatementResult};
 
@@ -180,6 +180,7 @@ impl Session {
                 is_committed: false,
             });
         }
+        let earlier_tables = self.transaction.writes.routed_tables.clone();
         self.transaction.writes.routed_tables.extend(operation.get_written_table());
         loop {
             let mut step = self.build_step(operation.clone(), is_last)?;
@@ -202,7 +203,13 @@ impl Session {
                 StepReply::NewerCatalog(version) => {
                     drop(self.node.catalog.wait_for_version(version).await?)
                 }
-                StepReply::UnknownSession | StepReply::UnreadableHomes(_) => {
+                StepReply::UnreadableHomes(homes) => {
+                    self.transaction.writes.routed_tables = earlier_tables;
+                    return Err(self
+                        .node_selection
+                        .exclude_homes(&self.bound_catalog.topology, &homes));
+                }
+                StepReply::UnknownSession => {
                     let message = "the node rolled the transaction back, after a restart, a \
                                    timeout or the termination of its session";
                     return Err(Error::new(SqlState::UNAVAILABLE, message).add_context(&context));
@@ -216,8 +223,16 @@ impl Session {
         let catalog = self.node.catalog.get_snapshot();
         let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
         let binding = Binding::new(&operation, self.bound_catalog.clone(), view_names);
-        if !matches!(operation, Operation::Commit) {
-            binding.check_catalog(&catalog)?;
+        match &operation {
+            Operation::Commit => {}
+            // The rows are complete, and so depend only on the columns that they have.
+            Operation::Copy { table, .. } => {
+                let table = binding.catalog.get_table_by_id(*table);
+                let table =
+                    table.ok_or_else(|| Error::internal("the table of a COPY is not bound"))?;
+                find_committed_table(&catalog, table)?;
+            }
+            _ => binding.check_catalog(&catalog)?,
         }
         if let Some(login) = &mut self.login {
             login.check_role(&catalog)?;
@@ -229,7 +244,7 @@ impl Session {
             statement_text: truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS).into(),
             settings: self.get_settings().list_overrides(),
             rollback_id: None,
-            readable_nodes: Default::default(),
+            readable_nodes: self.node_selection.list_seen_nodes().unwrap_or_default(),
             savepoint_ids: self
                 .transaction
                 .savepoints

@@ -110,6 +110,8 @@ pub struct StepOutput {
 pub struct Binding {
     pub catalog: Arc<CatalogSnapshot>,
     pub view_names: Vec<String>,
+    /// As in [`Step`].
+    pub readable_nodes: NodeSet,
     tables: Vec<TableId>,
 }
 
@@ -134,7 +136,7 @@ impl Binding {
         if let Operation::Modify { plan, .. } | Operation::Query(plan) = operation {
             tables.extend(plan.list_scans().iter().map(|scan| scan.table));
         }
-        Self { catalog, view_names, tables }
+        Self { catalog, view_names, readable_nodes: NodeSet::new(), tables }
     }
 
     pub fn check_catalog(&self, current: &CatalogSnapshot) -> Result<()> {

@@ -5,17 +5,19 @@ use std::sync::Arc;
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::{Insert, Modification, Query, Statement};
-use cutwise_types::{Error, Result, TableId};
+use cutwise_types::{Column, Error, Result, TableId, Value};
 
 use super::forwarding::{decode_rows, encode_rows};
 use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
 use crate::login::Login;
+use crate::readable_nodes::NodeSelection;
 use crate::settings::{IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, Settings};
 use crate::{Command, Session, TransactionStatus};
 
 impl Session {
     pub(super) async fn execute_step(&mut self, step: Step) -> StepReply {
         self.discard_cancellation();
+        self.node_selection = Arc::default();
         let result = match self.node.catalog.wait_for_version(step.catalog_version).await {
             Ok(catalog) if catalog.version > step.catalog_version => {
                 return StepReply::NewerCatalog(catalog.version);
@@ -24,6 +26,10 @@ impl Session {
             Err(error) => Err(error),
         };
         if result.is_err() {
+            if let Some(homes) = self.node_selection.get_lost_routed_nodes() {
+                return StepReply::UnreadableHomes(homes);
+            }
+            self.fail_transaction();
             // Even an implicit transaction must not continue without the writes that it has lost.
             self.transaction.status = TransactionStatus::Failed;
         }
@@ -40,7 +46,9 @@ impl Session {
             let table = catalog.get_table_by_id(id).cloned();
             table.ok_or_else(|| Error::internal(format!("table {id:?} is not in the catalog")))
         };
-        self.routed_binding = Some(Binding::new(&step.operation, catalog.clone(), step.view_names));
+        let mut binding = Binding::new(&step.operation, catalog.clone(), step.view_names);
+        binding.readable_nodes = step.readable_nodes;
+        self.routed_binding = Some(binding);
         let text: Arc<str> = step.statement_text.into();
         self.record_statement_start(text.clone());
         let statement = match step.operation {
@@ -50,7 +58,11 @@ impl Session {
             Operation::Copy { table, rows } => {
                 self.start_statement_timer()?;
                 self.is_whole_transaction = !step.is_in_block;
-                self.buffer_copied_rows(&get_table(table)?, decode_rows(rows).await?).await?;
+                let (table, mut rows) = (get_table(table)?, decode_rows(rows).await?);
+                // Columns may have been added since the `COPY` began.
+                let build_nulls = || Arc::new(Column::repeat(&Value::Null, rows.row_count));
+                rows.columns.resize_with(table.columns.len(), build_nulls);
+                self.buffer_copied_rows(&table, rows).await?;
                 return Ok(StepOutput::default());
             }
             Operation::Insert { table, rows, on_conflict, returning } => {
@@ -73,7 +85,7 @@ impl Session {
             Operation::Query(plan) => Statement::Query(Query { plan, columns: Vec::new() }),
         };
         let command = Command::from_bound(statement, text, &self.node.resources.memory);
-        let result = self.execute_command(&command, &[], step.is_last).await?.into_result()?;
+        let result = self.try_command(&command, &[], step.is_last).await?.into_result()?;
         let rows = match result.rows {
             Some(rows) => Some(encode_rows(rows.batch).await),
             None => None,
@@ -103,6 +115,8 @@ impl Session {
         if let Some(binding) = &self.routed_binding {
             binding.check_catalog(&self.bound_catalog)?;
             self.bound_catalog = binding.catalog.clone();
+            self.node_selection =
+                Arc::new(NodeSelection::with_routed_nodes(binding.readable_nodes.clone()));
             self.bound_views.lock().extend(binding.view_names.iter().cloned());
         }
         Ok(())

@@ -13,6 +13,7 @@ mod schema;
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering;
 
 use cutwise_sql::{CatalogRelation, OutputColumn};
 use cutwise_types::{DataType, Value};
@@ -43,6 +44,9 @@ pub fn read_system_table(
         ));
     }
     let node = context.node.as_ref()?;
+    if matches!(name, "tables" | "columns" | "constraints" | "roles" | "privileges") {
+        context.lists_catalog.store(true, Ordering::Relaxed);
+    }
     Some(match name {
         "nodes" => operations::list_nodes(node, context),
         "advice" => advice::list_advice(node),

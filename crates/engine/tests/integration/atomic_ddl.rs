@@ -216,7 +216,9 @@ async fn check_cut_off_node_after(change: &str, check: &str) {
         start_grid_with_leaf("CREATE TABLE events (id INTEGER) WITH (nodes = 's009')").await;
     check_script(&cluster, "9: INSERT INTO events VALUES (1) => INSERT 0 1").await;
     partition_nodes(&cluster, &[8, 9]);
-    cluster.run_sql(NodeId(0), change).await.unwrap();
+    let mut session = cluster.open_session(NodeId(0));
+    session.run_sql(change).await.unwrap();
+    assert!(session.take_warnings().concat().contains("(s008, s009) keep the old definitions"));
     check_script(&cluster, check).await;
 }
 
@@ -234,15 +236,47 @@ async fn known_bug_cut_off_node_reads_a_dropped_table() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "actual: []")]
-async fn known_bug_cut_off_node_prunes_a_rebuilt_table_by_its_old_homes() {
-    let cluster =
-        start_grid_with_leaf("CREATE TABLE rates (id INTEGER) WITH (nodes = 's000')").await;
+async fn cut_off_node_does_not_prune_a_rebuilt_table_by_its_old_homes() {
+    let creation = "CREATE TABLE rates WITH (nodes = 's001') AS SELECT 1 AS id";
+    for requests in [
+        &[&*format!("DROP TABLE rates; {creation}")][..],
+        &["DROP TABLE rates", creation],
+        &["ALTER TABLE rates RENAME TO old_rates", "CREATE TABLE rates AS SELECT 1 AS id"],
+    ] {
+        let cluster =
+            start_grid_with_leaf("CREATE TABLE rates (id INTEGER) WITH (nodes = 's000')").await;
+        sleep(3 * SECOND).await;
+        partition_nodes(&cluster, &[8, 9]);
+        for request in requests {
+            cluster.run_sql(NodeId(1), request).await.unwrap();
+        }
+        let script = "
+            9: SELECT id FROM rates WHERE cutwise_node = 's001' => 57P03 s001
+            9: SELECT count(*) FROM rates WHERE cutwise_node <> 's000' AND id > 0 => 57P03 s001
+            9: DELETE FROM rates WHERE cutwise_node = 's001' => 57P03 s001
+            9: SELECT id FROM rates WHERE cutwise_node IN ('s008', 's009') => []
+            9: SELECT id FROM rates JOIN cutwise.nodes ON node = cutwise_node WHERE is_readable => []
+            9: SET cutwise.scope = 'local'; TABLE rates => []
+            2: SELECT id FROM rates WHERE cutwise_node = 's000' => []";
+        check_script(&cluster, script).await;
+        cluster.network.heal_all();
+        check_script(&cluster, "9: SELECT id FROM rates WHERE cutwise_node = 's001' => [1]").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_an_old_disk_does_not_deny_that_it_is_a_home() {
+    let (cluster, home) = (start_cluster().await, NodeId(3));
     sleep(3 * SECOND).await;
-    partition_nodes(&cluster, &[8, 9]);
-    let script = "
-        1: DROP TABLE rates; CREATE TABLE rates WITH (nodes = 's001') AS SELECT 1 AS id => SELECT 1
-        9: SELECT id FROM rates WHERE cutwise_node = 's001' => 57P03";
+    let old_image = cluster.get_disk(home).take_image();
+    let rebuild = "DROP TABLE regions; CREATE TABLE regions WITH (nodes = 's003') AS SELECT 1";
+    cluster.run_sql(home, rebuild).await.unwrap();
+    cluster.crash_node(home);
+    cluster.get_disk(home).restore_image(old_image);
+    partition_nodes(&cluster, &[3]);
+    cluster.start_node(home).await.unwrap();
+    let script = "3: SELECT * FROM regions WHERE cutwise_node = current_node() => 57P03 s003
+        3: SET cutwise.scope = 'local'; TABLE regions => 57P03 s003";
     check_script(&cluster, script).await;
 }
 

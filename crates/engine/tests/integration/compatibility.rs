@@ -171,3 +171,28 @@ async fn write_data_directories_of_this_version() {
         }
     }
 }
+
+/// write_view_directories.py wrote these directories with the binary of each release.
+#[tokio::test(start_paused = true)]
+async fn views_of_system_tables_keep_the_columns_of_their_release() {
+    let names = ["nodes", "queries", "constraints", "roles", "types", "pg_class", "pg_type"];
+    for (version, counts) in
+        [("0.1.0-views", [8, 11, 7, 2, 4, 19, 13]), ("d0c88f3-views", [11, 12, 9, 6, 5, 22, 14])]
+    {
+        let cluster = open_data_directories(version).await;
+        cluster.wait_until_ready().await;
+        check_script(&cluster, "1: CREATE TABLE notes (id INTEGER) => CREATE TABLE").await;
+        for node in NODES {
+            cluster.start_node(node).await.unwrap();
+        }
+        cluster.wait_until_ready().await;
+        for (name, count) in names.into_iter().zip(counts) {
+            let result = cluster.run_sql(NODES[0], &format!("TABLE all_{name}")).await.unwrap();
+            assert_eq!(result.rows.unwrap().columns.len(), count, "{version}: {name}");
+        }
+        let script =
+            "0: CREATE OR REPLACE VIEW all_nodes AS SELECT * FROM cutwise.nodes => CREATE VIEW
+            1: SELECT DISTINCT may_lack_writes FROM all_nodes => [f]";
+        check_script(&cluster, script).await;
+    }
+}

@@ -1,11 +1,13 @@
 //! Tests of SQL sessions on an in-process cluster.
 
+mod access_changes;
 mod activity;
 mod atomic_ddl;
 mod catalog_recovery;
 mod compatibility;
 mod concurrent_ddl;
 mod damaged_files;
+mod ddl_conflicts;
 mod ddl_histories;
 mod ddl_model;
 mod ddl_recovery;
@@ -22,6 +24,7 @@ mod join_techniques;
 mod joining_nodes;
 mod key_changes;
 mod key_checks;
+mod large_catalogs;
 mod large_writes;
 mod live_inference;
 mod lookups;

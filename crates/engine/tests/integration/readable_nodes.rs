@@ -177,3 +177,32 @@ async fn notice_names_more_nodes_than_an_error_does() {
     let names = Vec::from_iter((1..53).map(|index| format!("s{index:03}"))).join(", ");
     assert_eq!(session.take_notices(), [format!("left out the unreadable nodes {names}")]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn routed_statement_starts_again_when_a_selected_node_fails() {
+    let cluster = &start_grid().await;
+    let update = |home| {
+        format!(
+            "UPDATE readings SET meter_id = (SELECT sum(kw) FROM live_readings)
+             WHERE cutwise_node = '{home}' AND kw < 1024 RETURNING meter_id"
+        )
+    };
+    let begin = "BEGIN; INSERT INTO readings (cutwise_node, kw) VALUES ('s001', 1024)";
+    let cases = [
+        (begin, "SELECT sum(kw) FROM live_readings".into(), "[1855]"),
+        (begin, update("s001"), "[1855]"),
+        ("", update("s003"), "[831]"),
+    ];
+    let checks = cases.map(async |(setup, statement, expected): (_, String, _)| {
+        let (mut session, start_time) = (cluster.open_session(NodeId(0)), Instant::now());
+        session.run_sql(setup).await.unwrap();
+        tokio::time::sleep_until(start_time + Duration::from_secs(1)).await;
+        cluster.get_pause_switch(NodeId(6)).set_paused(true);
+        assert_eq!(run_statement(&mut session, &statement).await, expected);
+        assert!(start_time.elapsed() < Duration::from_secs(5));
+        assert!(session.take_notices().concat().contains("unreadable nodes s006, s007"));
+        session.run_sql("COMMIT").await.unwrap();
+    });
+    futures::future::join_all(checks).await;
+    check_script(cluster, "0: SELECT count(*), sum(kw) FROM live_readings => [10|2879]").await;
+}

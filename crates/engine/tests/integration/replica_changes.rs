@@ -77,3 +77,31 @@ async fn former_candidate_may_leave_only_when_its_replacement_is_complete() {
     sleep(Duration::from_secs(40)).await;
     assert_eq!(node.store.check_former_copies().await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn candidates_finish_the_seal_of_a_home_that_died_after_revoking_their_reads() {
+    for do_candidates_restart in [false, true] {
+        let topology = Topology::generate(TopologyKind::Grid, 25, 1).unwrap();
+        let schema = "CREATE TABLE events (id INTEGER)";
+        let (cluster, home) = (TestCluster::start(topology, schema, 1).await.unwrap(), NodeId(12));
+        cluster.run_sql(home, "INSERT INTO events VALUES (1)").await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let candidates = cluster.genesis.get_candidates(home);
+        candidates.iter().for_each(|&node| cluster.network.isolate_node(node));
+        let mut snapshots = cluster.get_node(home).unwrap().catalog.watch_snapshot();
+        let revocation = snapshots.wait_for(|catalog| catalog.are_reads_revoked(home));
+        drop(tokio::time::timeout(Duration::from_secs(60), revocation).await.unwrap());
+        cluster.crash_node(home);
+        cluster.network.heal_all();
+        for &node in candidates.iter().filter(|_| do_candidates_restart) {
+            cluster.start_node(node).await.unwrap();
+        }
+        if do_candidates_restart {
+            // Only the home could tell them that their disks are current.
+            sleep(Duration::from_secs(30)).await;
+            check_script(&cluster, "0: TABLE events => 57P03 recover --lost s012").await;
+            cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's012'").await.unwrap();
+        }
+        check_script(&cluster, "0: TABLE events => [1]").await;
+    }
+}

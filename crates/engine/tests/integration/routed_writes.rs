@@ -152,3 +152,20 @@ async fn known_bug_large_routed_insert_cannot_be_read_in_its_block() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn routed_write_ends_although_its_probes_time_out() {
+    for delay_ms in [400, 800, 2000, 5000] {
+        let cluster = start_cluster().await;
+        let mut session = cluster.open_session(NodeId(0));
+        let insert = "BEGIN; INSERT INTO counters (cutwise_node, id) VALUES ('s002', 1)";
+        session.run_sql(insert).await.unwrap();
+        for link in cluster.genesis.topology.get_links() {
+            cluster.network.add_delay(link.source, link.target, Duration::from_millis(delay_ms));
+            cluster.network.add_delay(link.target, link.source, Duration::from_millis(delay_ms));
+        }
+        let commit = run_statement(&mut session, "COMMIT");
+        let outcome = tokio::time::timeout(Duration::from_secs(20), commit).await.unwrap();
+        assert!(outcome == "COMMIT" || outcome.starts_with("40003"), "{delay_ms} ms: {outcome}");
+    }
+}

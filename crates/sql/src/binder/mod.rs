@@ -8,6 +8,7 @@ mod comparison;
 mod cte;
 mod data_type;
 mod definition;
+mod earlier_columns;
 mod expression;
 mod factor_model;
 mod from;

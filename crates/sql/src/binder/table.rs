@@ -140,7 +140,10 @@ impl Binder<'_> {
             return Ok(relation);
         }
         let is_temporary = self.find_temporary_table(schema.as_deref(), &name).is_some();
-        let mut relation = match self.find_relation(schema.as_deref(), &name)? {
+        let source = self.find_relation(schema.as_deref(), &name)?;
+        let is_system =
+            matches!(source, CatalogRelation::View(_, None) | CatalogRelation::Virtual { .. });
+        let mut relation = match source {
             CatalogRelation::Table(table) => {
                 let (scan, scope) = self.build_scan(&table);
                 Relation { plan: Plan::Scan(scan), scope }
@@ -157,6 +160,9 @@ impl Binder<'_> {
                 Relation::new(Plan::Values { fields, rows }, Some(&name), names)
             }
         };
+        if is_system {
+            self.restore_earlier_columns(&name, &mut relation.scope);
+        }
         if schema.as_ref().is_none_or(|schema| schema == "public") && !is_temporary {
             self.check_privilege(&name, Privilege::Select)?;
             self.barrier.is_restricted |= self.is_in_view
@@ -183,7 +189,11 @@ impl Binder<'_> {
     pub(super) fn build_scan(&mut self, table: &TableSchema) -> (Scan, Scope) {
         let mut homes = table.pinned_nodes.clone().unwrap_or_else(|| self.context.get_nodes());
         if self.context.is_local_scope() {
-            homes = homes.intersection(&NodeSet::single(self.context.get_current_node()));
+            let nodes = NodeSet::single(self.context.get_current_node());
+            homes = homes.intersection(&nodes);
+            if homes.is_empty() {
+                self.context.record_empty_scan(table.id, &nodes);
+            }
         }
         let mut scan = Scan { table: table.id, columns: Vec::new(), homes };
         for (index, column) in table.columns.iter().enumerate() {

@@ -55,6 +55,22 @@ pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Result<Plan> {
             "since this node's start, the list of nodes that match the condition on cutwise_node",
         )?;
     }
+    if home_count > 0
+        && scan.homes.is_empty()
+        && !may_have_unknown_homes
+        && !context.is_local_scope()
+    {
+        let mut nodes = context.get_nodes();
+        for conjunct in predicate.clone().split_conjuncts() {
+            let implied = derive_implied_predicate(&conjunct, &home_column);
+            if let Some(test) =
+                references_only(&conjunct, &home_column).then_some(conjunct).or(implied)
+            {
+                nodes = filter_homes(&nodes, &test, field, context).unwrap_or(nodes);
+            }
+        }
+        context.record_empty_scan(scan.table, &nodes);
+    }
     Ok(apply_filters(Plan::Scan(scan), conjuncts))
 }
 

@@ -1,0 +1,52 @@
+//! Confirms the catalog for a scan that selects only nodes which are not homes of its table.
+//!
+//! Any other scan reads a fragment, and so learns of a redefinition. This one contacts no node,
+//! although the name may by now be that of a table with rows on the selected nodes.
+
+use std::collections::BTreeMap;
+
+use cutwise_execution::format_node_names;
+use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use crate::Node;
+use crate::binding::CATALOG_REFRESH_TIMEOUT;
+
+impl Node {
+    /// Brings the catalog up to a version that has every table with rows on the nodes of `scans`.
+    /// It comes from the voters, or else from those nodes. Fails with 57P03.
+    pub(crate) async fn confirm_empty_scans(
+        &self,
+        scans: &BTreeMap<TableId, NodeSet>,
+    ) -> Result<()> {
+        let mut nodes = NodeSet::from_iter(scans.values().flat_map(NodeSet::iter));
+        // Otherwise this node's disk may be older than its rows.
+        if self.knows_all_nodes() || *self.store.watch_readable().borrow() {
+            nodes.remove(self.get_id());
+        }
+        if nodes.is_empty()
+            || matches!(timeout(CATALOG_REFRESH_TIMEOUT, self.catalog.refresh()).await, Ok(Ok(_)))
+        {
+            return Ok(());
+        }
+        let requests = nodes
+            .iter()
+            .map(|node| async move { (!self.adopt_catalog(node).await).then_some(node) });
+        let silent_nodes = NodeSet::from_iter(join_all(requests).await.into_iter().flatten());
+        let catalog = self.catalog.get_snapshot();
+        for (&table, nodes) in scans {
+            let nodes = nodes.intersection(&silent_nodes);
+            if let Some(table) = catalog.get_table_by_id(table).filter(|_| !nodes.is_empty()) {
+                let message = format!(
+                    "cannot confirm that \"{}\" has no fragment on {}, because neither those nodes \
+                     nor the catalog's voters supplied a current catalog",
+                    table.name,
+                    format_node_names(&catalog.topology, &nodes)
+                );
+                return Err(Error::new(SqlState::UNAVAILABLE, message));
+            }
+        }
+        Ok(())
+    }
+}

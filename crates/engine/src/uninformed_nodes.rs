@@ -1,0 +1,53 @@
+//! Names the nodes that lack a committed change which does not wait for them.
+
+use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot};
+use cutwise_execution::format_node_names;
+use cutwise_types::NodeSet;
+
+use crate::Session;
+
+impl Session {
+    pub(crate) fn warn_of_uninformed_nodes(
+        &mut self,
+        catalog: &CatalogSnapshot,
+        informed_nodes: &NodeSet,
+    ) {
+        let (base, changes) = (self.get_base_catalog(), &self.transaction.writes.ddl.changes);
+        // An unstarted or lost node can accept logins, too.
+        let nodes = catalog.topology.list_nodes().difference(informed_nodes);
+        let mut subjects = Vec::from_iter(
+            changes.iter().filter_map(|change| describe_outdated_state(change, &base)),
+        );
+        subjects.sort_unstable();
+        subjects.dedup();
+        if !subjects.is_empty() && !nodes.is_empty() {
+            self.warnings.push(format!(
+                "nodes that have not confirmed the change ({}) keep the old {} until they reconnect",
+                format_node_names(&catalog.topology, &nodes),
+                subjects.join(", ")
+            ));
+        }
+    }
+}
+
+/// Returns what a node with the catalog `base` would still use or allow, in spite of `change`.
+fn describe_outdated_state(change: &CatalogChange, base: &CatalogSnapshot) -> Option<&'static str> {
+    use {AccessChange::*, CatalogChange::*};
+    const ACCESS: &str = "roles and privileges";
+    match change {
+        AlterRole { name, .. }
+        | DropRole { name, .. }
+        | Access(
+            SetMembership { role: name, is_member: false, .. }
+            | SetSetting { role: name, .. }
+            | ResetSetting { role: name, .. },
+        ) => base.roles.contains_key(name).then_some(ACCESS),
+        Access(SetPrivileges { grantee, is_granted: false, .. }) => {
+            grantee.as_ref().is_none_or(|name| base.roles.contains_key(name)).then_some(ACCESS)
+        }
+        AddColumn { table_name: name, .. } | DropTable { name, .. } => {
+            base.has_relation(name).then_some("definitions")
+        }
+        _ => None,
+    }
+}
