@@ -13,9 +13,12 @@ pub struct FileArguments {
     /// Skip the columns that the table lacks.
     #[arg(long)]
     ignore_extra_columns: bool,
-    /// Load a CSV row of empty fields as a row of NULLs, instead of skipping it.
+    /// Load a CSV row of empty fields as a row of NULLs.
     #[arg(long)]
     keep_empty_rows: bool,
+    /// Skip a CSV row of empty fields, even if an export may have written it for a row of NULLs.
+    #[arg(long, conflicts_with = "keep_empty_rows")]
+    skip_empty_rows: bool,
     /// Numbers in text are written as 1.234,5.
     #[arg(long)]
     decimal_comma: bool,
@@ -42,7 +45,8 @@ impl FileArguments {
                 (_, true) => Some(DecimalSeparator::Point),
                 _ => None,
             },
-            keeps_empty_rows: self.keep_empty_rows,
+            keeps_empty_rows: (self.keep_empty_rows || self.skip_empty_rows)
+                .then_some(self.keep_empty_rows),
             date_order: self.date_order,
             is_quoted_empty_null: self.quoted_empty.as_ref().map(|meaning| meaning == "null"),
         }

@@ -1,5 +1,6 @@
 //! Prints rows as an aligned table, CSV or JSON.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use cutwise_formats::encode_file_field;
@@ -69,11 +70,12 @@ impl TextRows {
     }
 
     fn write_json(&self, output: &mut impl Write) -> io::Result<()> {
+        let keys = list_json_keys(&self.names);
         let format_member = |(index, text): (usize, &Option<String>)| {
             let value = text
                 .as_deref()
                 .map_or(Value::Null, |text| convert_to_json(text, self.types.get(index)));
-            format!("{}: {value}", Value::from(self.names[index].as_str()))
+            format!("{}: {value}", Value::from(keys[index].as_str()))
         };
         write!(output, "[")?;
         for (index, row) in self.rows.iter().enumerate() {
@@ -82,6 +84,19 @@ impl TextRows {
         }
         writeln!(output, "\n]")
     }
+}
+
+/// Numbers the repetitions of a name, because most parsers keep only one member of each name.
+fn list_json_keys(names: &[String]) -> Vec<String> {
+    let mut keys: Vec<String> = Vec::new();
+    let mut used_keys = BTreeSet::from_iter(names.iter().cloned());
+    for name in names {
+        let mut numbered_keys = (2..=usize::MAX).map(|number| format!("{name}_{number}"));
+        let key =
+            keys.contains(name).then(|| numbered_keys.find(|key| used_keys.insert(key.clone())));
+        keys.push(key.flatten().unwrap_or_else(|| name.clone()));
+    }
+    keys
 }
 
 fn write_csv_row(
@@ -110,7 +125,7 @@ fn is_formula(text: &str, data_type: Option<&Type>) -> bool {
     text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
         && match data_type {
             Some(data_type) => [Type::TEXT, Type::VARCHAR].contains(data_type),
-            None => text.starts_with('+') || text.parse::<f64>().is_err(),
+            None => text.starts_with('+') || !text.parse().is_ok_and(f64::is_finite),
         }
 }
 
@@ -144,12 +159,31 @@ mod tests {
         let columns = [ColumnSchema { name, data_type, is_nullable: true, default_sql: None }];
         let expected =
             Vec::from_iter(cells.iter().map(|cell| vec![cell.map_or(Value::Null, Value::from)]));
-        for (keeps_empty_rows, skipped_row_count) in [(true, 0), (false, 1)] {
+        let mut reader = FileReader::open(file.path(), &columns, FileOptions::default()).unwrap();
+        assert!(reader.next().unwrap().unwrap_err().message.contains("--keep-empty-rows"));
+        for (keeps_empty_rows, skipped_row_count) in [(Some(true), 0), (Some(false), 1)] {
             let options = FileOptions { keeps_empty_rows, ..FileOptions::default() };
             let mut reader = FileReader::open(file.path(), &columns, options).unwrap();
             assert_eq!(reader.next().unwrap().unwrap().to_rows(), expected[skipped_row_count..]);
             assert_eq!(reader.get_skipped_row_count(), skipped_row_count);
         }
+    }
+
+    #[test]
+    fn json_keeps_the_values_of_columns_with_equal_names() {
+        let names = ["n", "n", "n_2"].map(String::from).into();
+        let rows = vec![["a", "b", "c"].map(|text| Some(text.into())).into()];
+        let mut output = Vec::new();
+        TextRows { names, types: Vec::new(), rows }
+            .write_to(&mut output, OutputFormat::Json)
+            .unwrap();
+        let parsed: serde_json::Value = serde_json::from_slice(&output).unwrap();
+        assert_eq!(parsed, serde_json::json!([{"n": "a", "n_3": "b", "n_2": "c"}]));
+    }
+
+    #[test]
+    fn untyped_infinity_is_a_formula() {
+        assert!(is_formula("-inf", None));
     }
 
     #[test]

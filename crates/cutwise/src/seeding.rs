@@ -146,7 +146,7 @@ fn seed_table(
     FragmentFile { table, path, options }: &FragmentFile,
     interruption: &CancellationToken,
 ) -> Result<u64> {
-    let reader = FileReader::open(path, &table.columns, *options)?;
+    let mut reader = FileReader::open(path, &table.columns, *options)?;
     let present_columns = reader.list_column_indexes();
     if let Some(index) = (0..table.columns.len()).find(|index| !present_columns.contains(index)) {
         bail!(
@@ -156,14 +156,16 @@ fn seed_table(
             table.name
         );
     }
-    let batches = reader.map(|batch| match interruption.is_cancelled() {
+    let batches = reader.by_ref().map(|batch| match interruption.is_cancelled() {
         true => Err(Error::new(SqlState::CANCELLED, "interrupted")),
         false => batch,
     });
-    Ok(seeder.add_table(table, batches).map_err(|error| match error.state {
+    let row_count = seeder.add_table(table, batches).map_err(|error| match error.state {
         SqlState::UNIQUE_VIOLATION => error.resolve_detail(|_| true).add_context(path.display()),
         _ => error,
-    })?)
+    })?;
+    crate::commands::load::warn_of_skipped_rows(&reader);
+    Ok(row_count)
 }
 
 fn is_hidden(path: &Path) -> bool {

@@ -120,7 +120,14 @@ fn copy_data(array: &dyn Array, data_type: &DataType) -> Option<ColumnData> {
         }
         (_, DataType::Date) => {
             let to_days = |value: i64| {
-                (value % MICROSECONDS_PER_DAY == 0).then_some(value / MICROSECONDS_PER_DAY)
+                let is_value =
+                    |infinity: &Infinity| infinity.to_integer(&DataType::Timestamp) == value;
+                match Infinity::BOTH.into_iter().find(is_value) {
+                    Some(infinity) => Some(infinity.to_integer(&DataType::Date)),
+                    None => {
+                        (value % MICROSECONDS_PER_DAY == 0).then_some(value / MICROSECONDS_PER_DAY)
+                    }
+                }
             };
             ColumnData::Integer(
                 copy_timestamps(array)?.into_iter().map(to_days).collect::<Option<_>>()?,
@@ -151,10 +158,15 @@ fn copy_integers(array: &dyn Array) -> Option<Vec<i64>> {
     }
 }
 
-/// DuckDB writes `-infinity` as the negated greatest integer, and others as the least.
+/// DuckDB writes `-infinity` as the negated greatest integer. Others use the least one, which in a
+/// timestamp could also be [`NOT_A_TIME`].
 fn read_infinity(value: i64, data_type: &DataType) -> Option<i64> {
     let [low, high] = Infinity::BOTH.map(|infinity| infinity.to_integer(data_type));
-    if value <= -high { Some(low) } else { (value == high).then_some(high) }
+    if value <= -high {
+        (value != NOT_A_TIME).then_some(low)
+    } else {
+        (value == high).then_some(high)
+    }
 }
 
 /// Returns microseconds. Nanoseconds are rounded to the nearest microsecond.
@@ -164,9 +176,12 @@ fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
             .or_else(|| check_timestamp(value.checked_mul(factor)?).ok())
     };
     match array.data_type() {
-        ArrowType::Date32 => {
-            map_values::<Date32Type, _>(array, |days| scale(days.into(), MICROSECONDS_PER_DAY))
-        }
+        ArrowType::Date32 => map_values::<Date32Type, _>(array, |days| {
+            match read_infinity(days.into(), &DataType::Date) {
+                Some(infinity) => scale(infinity.signum() * i64::MAX, 1),
+                None => scale(days.into(), MICROSECONDS_PER_DAY),
+            }
+        }),
         ArrowType::Date64 => map_values::<Date64Type, _>(array, |value| scale(value, 1000)),
         ArrowType::Timestamp(TimeUnit::Second, _) => {
             map_values::<TimestampSecondType, _>(array, |value| scale(value, 1_000_000))
@@ -178,11 +193,8 @@ fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
             map_values::<TimestampMicrosecondType, _>(array, |value| scale(value, 1))
         }
         ArrowType::Timestamp(TimeUnit::Nanosecond, _) => {
-            map_values::<TimestampNanosecondType, _>(array, |value| match value {
-                NOT_A_TIME => None,
-                _ => {
-                    read_infinity(value, &DataType::Timestamp).or_else(|| round_nanoseconds(value))
-                }
+            map_values::<TimestampNanosecondType, _>(array, |value| {
+                read_infinity(value, &DataType::Timestamp).or_else(|| round_nanoseconds(value))
             })
         }
         _ => None,

@@ -78,8 +78,14 @@ impl CsvReader {
         };
         let is_empty = self.record.iter_fields().all(|field| field.is_blank() && !field.is_literal);
         let is_complete = self.record.get_field_count() == self.layout.field_uses.len();
-        if is_empty && !(is_complete && self.options.keeps_empty_rows) {
+        if is_empty && !(is_complete && self.options.keeps_empty_rows == Some(true)) {
             let may_be_data = is_complete && self.columns.iter().all(|column| column.is_nullable);
+            if may_be_data && self.options.keeps_empty_rows.is_none() && self.is_exported_null_row()
+            {
+                let message = "every field is empty: pass --keep-empty-rows to load such a row as \
+                    NULLs, or --skip-empty-rows";
+                return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+            }
             self.skipped_row_count += usize::from(may_be_data);
         } else {
             self.parse_record(column_values)?;
@@ -89,6 +95,16 @@ impl CsvReader {
         }
         self.line_number += self.record.count_lines();
         Ok(true)
+    }
+
+    /// Whether the last record is a row of NULLs as an export writes it: without a title above the
+    /// header, spaces or a carriage return.
+    fn is_exported_null_row(&self) -> bool {
+        let read_bytes = &self.input.buffer[..self.input.position];
+        self.layout.title_line_count == 0
+            && self.record.iter_fields().all(|field| field.bytes.is_empty())
+            && read_bytes.ends_with(b"\n")
+            && !read_bytes.ends_with(b"\r\n")
     }
 
     /// A label after other text or a date is a category, such as a phase, if an earlier row had it too. A
@@ -220,6 +236,10 @@ impl FormatReader for CsvReader {
 
     fn get_skipped_row_count(&self) -> usize {
         self.skipped_row_count
+    }
+
+    fn get_title_line_count(&self) -> usize {
+        self.layout.title_line_count
     }
 
     fn get_progress(&self) -> f64 {

@@ -27,6 +27,8 @@ pub struct CsvLayout {
     /// Whether a space follows each delimiter of the header, and so is not part of a value.
     pub has_padding: bool,
     pub is_header_quoted: bool,
+    /// The number of skipped lines above the header.
+    pub title_line_count: usize,
     pub data_offset: usize,
     pub data_line_number: usize,
 }
@@ -38,6 +40,7 @@ struct HeaderCandidate {
     is_quoted: bool,
     end_offset: usize,
     line_number: usize,
+    previous_line_count: usize,
 }
 
 impl HeaderCandidate {
@@ -54,6 +57,12 @@ impl HeaderCandidate {
         }
         let is_title = has_only_labels && has_value;
         (!column_indexes.is_empty()).then_some((!is_title, column_indexes.len()))
+    }
+
+    /// Whether this is the first line and has nothing but exact column names, as in an export.
+    fn is_exact(&self, columns: &[ColumnSchema]) -> bool {
+        self.line_number == 1
+            && self.names.iter().all(|name| columns.iter().any(|column| column.name == *name))
     }
 
     /// Whether this line may be the header, and `row` one of its rows: it is no title, fills as many
@@ -90,12 +99,16 @@ fn find_header(
         );
         return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
     };
-    let is_exact = header.line_number == 1
-        && header.names.iter().all(|name| columns.iter().any(|column| column.name == *name));
-    let tie = candidates.find(|line| !is_exact && line.line_number != header.line_number);
-    if let Some(other) =
-        tie.or_else(|| lines.iter().find(|line| line.may_precede_row(header, columns)))
-    {
+    let tie =
+        candidates.find(|line| !header.is_exact(columns) && line.line_number != header.line_number);
+    let is_earlier_header = |line: &&HeaderCandidate| {
+        line.may_precede_row(header, columns)
+            || line.is_exact(columns)
+                && line.dialect.delimiter == b','
+                && header.dialect.delimiter != b','
+                && header.line_number > 1
+    };
+    if let Some(other) = tie.or_else(|| lines.iter().find(is_earlier_header)) {
         let message = format!(
             "lines {} and {} could both be the header; remove the title or repeated header, or move the row below line {MAX_HEADER_LINE_NUMBER}",
             header.line_number.min(other.line_number),
@@ -120,6 +133,7 @@ pub fn detect_layout(
             column_indexes,
             has_padding: false,
             is_header_quoted: false,
+            title_line_count: 0,
             data_offset: 0,
             data_line_number: 1,
         });
@@ -149,6 +163,7 @@ pub fn detect_layout(
         has_padding: header.names.len() > 1
             && header.names[1..].iter().all(|name| name.starts_with(' ')),
         is_header_quoted: header.is_quoted,
+        title_line_count: header.previous_line_count,
         data_offset: header.end_offset,
         data_line_number: header.line_number + 1,
     })
@@ -175,6 +190,7 @@ fn list_candidates(prefix: &[u8], options: FileOptions) -> Vec<HeaderCandidate> 
                 is_quoted: record.iter_fields().all(|field| field.is_literal || field.is_blank()),
                 end_offset,
                 line_number,
+                previous_line_count: line_number - record.count_lines(),
             });
         }
     }

@@ -25,6 +25,10 @@ pub trait FormatReader: Send {
         0
     }
 
+    fn get_title_line_count(&self) -> usize {
+        0
+    }
+
     /// The fraction of the file that was read.
     fn get_progress(&self) -> f64;
 }
@@ -88,6 +92,8 @@ pub struct FileReader {
     part: PartReader,
     /// Covers the files before `part`.
     skipped_row_count: usize,
+    /// Covers the files before `part`.
+    title_line_count: usize,
 }
 
 impl FileReader {
@@ -108,6 +114,7 @@ impl FileReader {
             path_index: 0,
             part,
             skipped_row_count: 0,
+            title_line_count: 0,
         })
     }
 
@@ -119,6 +126,22 @@ impl FileReader {
     /// The number of empty rows so far that `keeps_empty_rows` would have loaded.
     pub fn get_skipped_row_count(&self) -> usize {
         self.skipped_row_count + self.part.reader.get_skipped_row_count()
+    }
+
+    fn get_title_line_count(&self) -> usize {
+        self.title_line_count + self.part.reader.get_title_line_count()
+    }
+
+    /// Describes the lines so far that were skipped and may have been rows.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let counts = [
+            (self.get_title_line_count(), "lines above the header; --no-header loads them as rows"),
+            (self.get_skipped_row_count(), "empty rows; --keep-empty-rows loads them as NULLs"),
+        ];
+        let counts = counts.into_iter().filter(|&(count, _)| count > 0);
+        counts
+            .map(|(count, text)| format!("{}: skipped {count} {text}", self.root.display()))
+            .collect()
     }
 
     /// The fraction of the input that was read.
@@ -147,6 +170,7 @@ impl FileReader {
                 return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
             }
             self.skipped_row_count = self.get_skipped_row_count();
+            self.title_line_count = self.get_title_line_count();
             self.part = part;
         }
     }

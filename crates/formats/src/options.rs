@@ -10,8 +10,9 @@ pub struct FileOptions {
     pub named_column: Option<&'static str>,
     /// Whether a file may have columns that the table lacks.
     pub ignores_extra_columns: bool,
-    /// Whether a CSV row of empty fields is a row of NULLs. Spreadsheets write such rows as padding.
-    pub keeps_empty_rows: bool,
+    /// Whether a CSV row of empty fields is a row of NULLs. Spreadsheets write such rows as padding. If
+    /// `None`, it is skipped, or an error if the file has the form of an export.
+    pub keeps_empty_rows: Option<bool>,
     pub decimal_separator: Option<DecimalSeparator>,
     pub date_order: Option<DateOrder>,
     /// Whether `""` in a CSV text column is NULL. If `None`, it is the empty string, or an error if

@@ -96,7 +96,7 @@ async fn copy_file(
             rows.add_batch(&batch, home_index).with_context(|| path.display().to_string())?;
             progress.set_position((100.0 * reader.get_progress()) as u64);
         }
-        warn_of_skipped_rows(&reader, path);
+        warn_of_skipped_rows(&reader);
         if let Some(names) = &arguments.only_nodes {
             rows.select_homes(names)?;
         }
@@ -121,7 +121,7 @@ async fn copy_file(
         }
         progress.set_position((100.0 * reader.get_progress()) as u64);
     }
-    warn_of_skipped_rows(&reader, path);
+    warn_of_skipped_rows(&reader);
     encoder.encode_trailer(&mut data);
     sink.send(data.into()).await?;
     progress.set_message("replicating");
@@ -131,13 +131,8 @@ async fn copy_file(
     Ok(row_count)
 }
 
-fn warn_of_skipped_rows(reader: &FileReader, path: &Path) {
-    if let row_count @ 1.. = reader.get_skipped_row_count() {
-        eprintln!(
-            "warning: {}: skipped {row_count} empty rows; --keep-empty-rows loads them as NULLs",
-            path.display()
-        );
-    }
+pub fn warn_of_skipped_rows(reader: &FileReader) {
+    reader.list_warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
 }
 
 fn create_progress_bar(path: &Path) -> Result<ProgressBar> {

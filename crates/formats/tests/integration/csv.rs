@@ -186,3 +186,18 @@ fn repeated_total_label_after_a_date_is_a_category() {
     let content = "day,name\n2024-01-01,L1\n2024-01-01,Total\n2024-01-02,L1\n2024-01-02,Total\n";
     assert_eq!(read_csv(content, FileOptions::default()).unwrap().len(), 4);
 }
+
+#[test]
+fn row_of_nulls_in_an_export_is_not_skipped() {
+    let content = format!("{CLEAN},,,\n");
+    assert_error(read_csv(&content, FileOptions::default()), "line 4: every field is empty");
+    for content in [content.replace('\n', "\r\n"), format!("{CLEAN}\n \n")] {
+        assert_eq!(read_csv(content, FileOptions::default()).unwrap(), EXPECTED);
+    }
+}
+
+#[test]
+fn exported_value_that_names_more_columns_is_not_taken_for_the_header() {
+    let result = read_csv("name\nnorth\nday;kwh\n", FileOptions::default());
+    assert_error(result, "lines 1 and 3 could both be the header");
+}

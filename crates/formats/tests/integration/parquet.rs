@@ -262,3 +262,31 @@ fn sentinel_of_a_timestamp_is_never_a_finite_time() {
         assert_error(result, "cannot represent");
     }
 }
+
+#[test]
+fn missing_timestamp_of_pandas_is_an_error_in_every_unit() {
+    let arrays: [ArrayRef; 3] = [
+        Arc::new(TimestampSecondArray::from(vec![i64::MIN])),
+        Arc::new(arrow_array::TimestampMillisecondArray::from(vec![i64::MIN])),
+        Arc::new(arrow_array::TimestampMicrosecondArray::from(vec![i64::MIN])),
+    ];
+    for array in arrays {
+        assert_error(convert(array, DataType::Timestamp), "cannot represent");
+    }
+}
+
+#[test]
+fn infinities_convert_between_dates_and_timestamps() {
+    for result in [
+        convert(arrow_array::Date32Array::from(vec![-i32::MAX, i32::MAX]), DataType::Timestamp),
+        convert(TimestampSecondArray::from(vec![-i64::MAX, i64::MAX]), DataType::Date),
+    ] {
+        assert_eq!(result.unwrap(), "-infinity infinity");
+    }
+}
+
+#[test]
+fn partitioned_frame_that_does_not_store_its_named_index_is_an_error() {
+    let columns = ["meter_id", "kwh", "day"].map(|name| (name, DataType::BigInt));
+    assert_error(read_fixture("pandas_partitioned", columns, false), "index=True");
+}

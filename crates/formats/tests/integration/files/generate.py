@@ -20,6 +20,9 @@ for name, index in [
 ]:
     frame = pandas.DataFrame({"kwh": [5, 6, 7]}, index=index)
     frame.to_parquet(f"pandas_{name}_index.parquet")
+frame.assign(day=[1, 2, 1]).to_parquet(
+    "pandas_partitioned", partition_cols=["day"], basename_template="{i}.parquet"
+)
 columns = {"duration": durations, "durations": [durations[:1], None]}
 polars.DataFrame(columns).write_parquet("polars.parquet")
 duckdb.sql("""
