@@ -15,3 +15,19 @@ much early. Clocks that are wrong from the first start, or when the file is lost
 
 **Tests.** `jump_of_all_clocks_deletes_no_current_row_until_an_operator_confirms_it`, and for the rest
 `known_bug_small_jump_of_all_clocks_during_a_blackout_expires_rows_early`.
+
+## Second attempt: ask the nodes that kept running
+
+The independent tester of the first fix, a model, noted that a first start took the latest clock of the neighbours, so one fast neighbour disabled the protection for good.
+
+**Fix.** A steady clock starts from its own wall clock. Expiry is also limited by the lower median of the steady clocks of the neighbours and the voters, and a wall
+clock that agrees with that median is accepted in either direction. The file records a pending jump, which a blackout therefore does not confirm. The minimum was
+rejected: one voter that boots with its last saved time and is then corrected looks like a witness of a jump, and would delay expiry on all nodes.
+
+**What remains.** Most of those nodes and the home are off during the jump. A blackout of a minute with a jump of two days then leaves the same disks, clocks and
+messages as a blackout of two days, after which rows must expire without an operator. A minority that kept running equals nodes whose clocks were corrected.
+
+**Cost.** One new request, sent each minute to the neighbours and the voters if a table has a retention. A single node's outage of over 7 days no longer needs an operator.
+
+**Tests.** `jump_of_all_clocks_while_the_home_is_off_deletes_no_current_row`, `blackout_does_not_confirm_an_earlier_jump_of_all_clocks`,
+`clock_that_is_fast_at_a_first_start_does_not_hide_a_later_jump`, `rows_expire_on_time_after_a_long_outage_of_their_home`.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_runtime::run_blocking;
 use cutwise_storage::Disk;
-use cutwise_types::{Error, Result, SqlState};
+use cutwise_types::{Error, NodeSet, Result, SqlState};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -54,14 +54,12 @@ impl ExpiryClock {
     pub async fn read_agreed_time(&self, node: &Node, catalog: &CatalogSnapshot) -> Result<i64> {
         let previous_clocks = self.load_earlier_clocks().await?;
         let own_time = (node.config.wall_clock)();
-        let mut peers = catalog.voters.clone();
-        peers.extend(catalog.topology.get_neighbours(node.get_id()).iter().copied());
-        peers.insert(node.get_id());
+        let peers = list_clock_peers(node, catalog);
         let replies = join_all(peers.iter().map(|peer| read_wall_clock(node, peer))).await;
-        let (mut agreed_time, mut voter_count) = (own_time, 0);
+        let (mut agreed_time, majority) =
+            (own_time, check_voter_majority(catalog, &peers, &replies));
         let mut earlier_clocks = EarlierClocks::new();
         for (peer, reply) in peers.iter().zip(replies) {
-            voter_count += usize::from(reply.is_ok() && catalog.voters.contains(peer));
             let name = catalog.topology.get_name(peer);
             let reading = reply.ok().filter(|&time| time >= MIN_PLAUSIBLE_TIME);
             let reading = reading.map(|peer_time| ClockReading { peer_time, own_time });
@@ -84,14 +82,7 @@ impl ExpiryClock {
         if earlier_clocks != previous_clocks {
             self.save_earlier_clocks(&earlier_clocks).await;
         }
-        if 2 * voter_count <= catalog.voters.len() {
-            let message = format!(
-                "{voter_count} of {} catalog voters reported their time",
-                catalog.voters.len()
-            );
-            return Err(Error::new(SqlState::UNAVAILABLE, message));
-        }
-        Ok(agreed_time)
+        majority.map(|()| agreed_time)
     }
 
     async fn load_earlier_clocks(&self) -> Result<EarlierClocks> {
@@ -116,4 +107,29 @@ impl ExpiryClock {
             tracing::warn!(%error, "cannot save the readings of earlier clocks");
         }
     }
+}
+
+/// Lists `node`, its neighbours and the voters.
+pub fn list_clock_peers(node: &Node, catalog: &CatalogSnapshot) -> NodeSet {
+    let mut peers = catalog.voters.clone();
+    peers.extend(catalog.topology.get_neighbours(node.get_id()).iter().copied());
+    peers.insert(node.get_id());
+    peers
+}
+
+/// Fails unless the `replies` of `peers` have the times of a majority of the voters.
+pub fn check_voter_majority(
+    catalog: &CatalogSnapshot,
+    peers: &NodeSet,
+    replies: &[Result<i64>],
+) -> Result<()> {
+    let replies = peers.iter().zip(replies);
+    let voter_count =
+        replies.filter(|(peer, reply)| reply.is_ok() && catalog.voters.contains(*peer)).count();
+    if 2 * voter_count > catalog.voters.len() {
+        return Ok(());
+    }
+    let message =
+        format!("{voter_count} of {} catalog voters reported their time", catalog.voters.len());
+    Err(Error::new(SqlState::UNAVAILABLE, message))
 }

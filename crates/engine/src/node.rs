@@ -28,7 +28,7 @@ use crate::membership::{
 use crate::model_sections::maintain_model_sections;
 use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
-use crate::retention::expire_rows_periodically;
+use crate::retention::{SteadyTime, expire_rows_periodically};
 use crate::routing::serve_routed_writes;
 use crate::table_locks::TableLocks;
 
@@ -121,6 +121,7 @@ pub struct Node {
     pub(crate) table_locks: Arc<TableLocks>,
     pub(crate) committing_transactions: CommittingTransactions,
     pub(crate) sessions: Arc<SessionRegistry>,
+    pub(crate) steady_time: SteadyTime,
     /// Whether a majority of the voters has confirmed the catalog since this process started.
     pub(crate) has_refreshed_catalog: Arc<AtomicBool>,
 }
@@ -198,6 +199,7 @@ impl Node {
             shutdown,
             admission,
             table_locks: Arc::default(),
+            steady_time: SteadyTime::default(),
             committing_transactions: Arc::default(),
             has_refreshed_catalog: Arc::default(),
         };

@@ -14,7 +14,8 @@ use cutwise_types::{
     quote_identifier,
 };
 
-use self::steady_clock::SteadyClock;
+pub(crate) use self::steady_clock::SteadyTime;
+use self::steady_clock::{SteadyClock, read_peer_time};
 use crate::expiry_clock::{ExpiryClock, MICROSECONDS_PER_MINUTE};
 use crate::{Node, Session};
 
@@ -24,12 +25,16 @@ pub async fn expire_rows_periodically(node: Node, clock: ExpiryClock) {
     let mut steady_clock = SteadyClock::default();
     node.catalog.wait_until_synchronized().await;
     // The first reading precedes the first write. The loop logs its error.
-    let _ = steady_clock.read_time(&node).await;
+    let _ = steady_clock.read_time(&node, None).await;
     // The offset keeps the nodes from all scanning at the same instant.
     tokio::time::sleep(EXPIRY_INTERVAL * (node.config.seed % 1000) as u32 / 1000).await;
     loop {
-        let max_time = steady_clock.read_time(&node).await;
         let catalog = node.catalog.get_snapshot();
+        let needs_peers = catalog.topology.contains(node.get_id())
+            && catalog.tables.values().any(|table| table.retention.is_some());
+        let peer_time = if needs_peers { read_peer_time(&node, &catalog).await } else { Ok(None) };
+        let max_time = steady_clock.read_time(&node, peer_time.clone().unwrap_or(None)).await;
+        let max_time = peer_time.and(max_time);
         for table in catalog.tables.values() {
             if let Some(retention) = &table.retention
                 && catalog.list_homes(table).contains(node.get_id())

@@ -152,6 +152,10 @@ pub(crate) async fn read_wall_clock(node: &Node, peer: NodeId) -> Result<i64> {
     send_request(node, peer, Request::ReadClock, node.store.get_max_lease()).await
 }
 
+pub(crate) async fn read_steady_clock(node: &Node, peer: NodeId) -> Result<i64> {
+    send_request(node, peer, Request::ReadSteadyClock, node.store.get_max_lease()).await
+}
+
 async fn send_request<T: DeserializeOwned>(
     node: &Node,
     target: NodeId,

@@ -105,9 +105,8 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<Bytes> {
         Request::CheckEmpty => encode_message(&check_empty_fragments(node).await),
         Request::ReceiveCatalog => encode_message(&Result::<()>::Ok(())),
         Request::ConfirmNodeList => encode_message(&confirm_node_list(node)),
-        Request::ReadClock | Request::ReadSteadyClock => {
-            encode_message(&Result::<i64>::Ok((node.config.wall_clock)()))
-        }
+        Request::ReadSteadyClock => encode_message(&Result::<i64>::Ok(node.steady_time.get_time())),
+        Request::ReadClock => encode_message(&Result::<i64>::Ok((node.config.wall_clock)())),
     })
 }
 

@@ -1,20 +1,29 @@
 //! A wall clock that does not jump ahead, as a limit for the time by which rows expire.
 //!
 //! One wrong time server can move every clock that a node can read. This clock follows the node's
-//! wall clock, but after a jump it advances with the boot-time clock until an operator removes its file.
+//! wall clock, but after a jump it advances with the boot-time clock, until the steady clocks of other
+//! nodes agree with the wall clock or an operator removes its file. Those nodes also reveal a jump that
+//! occurred while this one was off.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_catalog::CatalogSnapshot;
 use cutwise_runtime::{Stopwatch, run_blocking};
-use cutwise_types::{MICROSECONDS_PER_DAY, Result};
+use cutwise_types::{MICROSECONDS_PER_DAY, Result, SqlState};
 use futures::future::join_all;
+use parking_lot::Mutex;
 
 use crate::Node;
-use crate::expiry_clock::{MICROSECONDS_PER_MINUTE, MIN_PLAUSIBLE_TIME};
-use crate::membership::read_wall_clock;
+use crate::expiry_clock::{
+    MICROSECONDS_PER_MINUTE, MIN_PLAUSIBLE_TIME, check_voter_majority, list_clock_peers,
+};
+use crate::membership::read_steady_clock;
 
 /// Holds a recent time of this clock, in decimal microseconds.
 const FILE_NAME: &str = "expiry-time";
+/// Follows the time in the file while the wall clock is ahead. A restart then accepts no step.
+const JUMP_SUFFIX: &str = " jumped";
 const SAVE_INTERVAL: i64 = 60 * MICROSECONDS_PER_MINUTE;
 /// A larger step of the wall clock between two readings is a jump.
 const MAX_STEP: i64 = 5 * MICROSECONDS_PER_MINUTE;
@@ -23,13 +32,30 @@ const MAX_OUTAGE: i64 = 7 * MICROSECONDS_PER_DAY;
 /// How long after a restart the wall clock may take to be set.
 const SETTING_PERIOD: Duration = Duration::from_secs(3600);
 
+/// The last accepted time of a node's [`SteadyClock`], and the time since then.
+#[derive(Clone, Default)]
+pub struct SteadyTime(Arc<Mutex<Option<(i64, Stopwatch)>>>);
+
+impl SteadyTime {
+    /// Returns an implausible time before the first reading.
+    pub fn get_time(&self) -> i64 {
+        self.0.lock().map_or(0, extrapolate_time)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct SavedTime {
+    time: i64,
+    has_jumped: bool,
+}
+
 #[derive(Default)]
 pub struct SteadyClock {
-    /// The last accepted time, and the time since then.
-    anchor: Option<(i64, Stopwatch)>,
-    saved_time: Option<i64>,
+    saved: Option<SavedTime>,
     /// The latest time that the outage before a restart explains, and the time since the restart.
     restart_limit: Option<(i64, Stopwatch)>,
+    /// Whether an operator has removed the file, which overrides the steady clocks of other nodes.
+    is_confirmed: bool,
 }
 
 fn extrapolate_time((time, stopwatch): (i64, Stopwatch)) -> i64 {
@@ -37,71 +63,101 @@ fn extrapolate_time((time, stopwatch): (i64, Stopwatch)) -> i64 {
 }
 
 impl SteadyClock {
-    pub async fn read_time(&mut self, node: &Node) -> Result<i64> {
-        let anchor = match (self.anchor, load_time(node).await?) {
-            (Some(anchor), stored) if stored.is_some() || self.saved_time.is_none() => anchor,
-            (_, Some(stored)) => {
-                self.saved_time = Some(stored);
-                self.restart_limit = Some((stored.saturating_add(MAX_OUTAGE), Stopwatch::start()));
-                (stored, Stopwatch::start())
-            }
-            (_, None) => {
-                *self = Self::default();
-                (read_latest_time(node).await, Stopwatch::start())
-            }
-        };
-        let (mut time, wall_time) = (extrapolate_time(anchor), (node.config.wall_clock)());
+    /// `peer_time` is the result of [`read_peer_time`].
+    pub async fn read_time(&mut self, node: &Node, peer_time: Option<i64>) -> Result<i64> {
+        let (mut time, wall_time) = (self.resume_time(node).await?, (node.config.wall_clock)());
         if time < MIN_PLAUSIBLE_TIME {
             return Ok(time);
         }
         let restart_limit = self
             .restart_limit
             .filter(|(_, stopwatch)| stopwatch.get_elapsed_time() < SETTING_PERIOD);
-        if wall_time <= restart_limit.map_or(time, extrapolate_time).saturating_add(MAX_STEP) {
+        if peer_time.is_some_and(|peer_time| (wall_time - peer_time).abs() <= MAX_STEP) {
+            (time, self.restart_limit) = (wall_time, None);
+        } else if wall_time <= restart_limit.map_or(time, extrapolate_time).saturating_add(MAX_STEP)
+        {
             // A clock that is not behind has been set, so a later step is a jump.
             if wall_time >= time - MAX_STEP {
                 self.restart_limit = None;
             }
             time = time.max(wall_time);
-        } else {
+        }
+        *node.steady_time.0.lock() = Some((time, Stopwatch::start()));
+        let has_jumped = wall_time > time;
+        let is_outdated = |saved: SavedTime| {
+            (time - saved.time).abs() >= SAVE_INTERVAL || saved.has_jumped != has_jumped
+        };
+        if self.saved.is_none_or(is_outdated) {
+            self.save_time(node, SavedTime { time, has_jumped }).await;
+        }
+        let limit = time.min(peer_time.filter(|_| !self.is_confirmed).unwrap_or(time));
+        if wall_time - limit > MAX_STEP {
             tracing::warn!(
-                offset_minutes = (wall_time - time) / MICROSECONDS_PER_MINUTE,
+                offset_minutes = (wall_time - limit) / MICROSECONDS_PER_MINUTE,
                 "the clock has jumped ahead, and rows expire as if it had not; if it is right, \
-                 remove the file {FILE_NAME} from the data directory"
+                 remove the file {FILE_NAME} from the data directory while the node runs"
             );
         }
-        self.anchor = Some((time, Stopwatch::start()));
-        if self.saved_time.is_none_or(|saved| time - saved >= SAVE_INTERVAL) {
-            self.save_time(node, time).await;
-        }
-        Ok(time)
+        Ok(limit)
+    }
+
+    /// Returns the time that the last reading or the file gives, or else that of the wall clock.
+    async fn resume_time(&mut self, node: &Node) -> Result<i64> {
+        let stored = load_time(node).await?;
+        let anchor = *node.steady_time.0.lock();
+        Ok(match (anchor, stored) {
+            (Some(anchor), _) if stored.is_some() || self.saved.is_none() => {
+                extrapolate_time(anchor)
+            }
+            (_, Some(Some(stored))) => {
+                self.saved = Some(stored);
+                let limit = (stored.time.saturating_add(MAX_OUTAGE), Stopwatch::start());
+                self.restart_limit = (!stored.has_jumped).then_some(limit);
+                stored.time
+            }
+            _ => {
+                *self = Self { is_confirmed: anchor.is_some(), ..Self::default() };
+                (node.config.wall_clock)()
+            }
+        })
     }
 
     /// An error does not stop expiry, which may be what frees a full disk.
-    async fn save_time(&mut self, node: &Node, time: i64) {
+    async fn save_time(&mut self, node: &Node, saved: SavedTime) {
         let disk = node.store.get_disk();
-        match run_blocking(move || disk.replace_file(FILE_NAME, time.to_string().as_bytes())).await
-        {
-            Ok(()) => self.saved_time = Some(time),
+        let content = saved.time.to_string() + if saved.has_jumped { JUMP_SUFFIX } else { "" };
+        match run_blocking(move || disk.replace_file(FILE_NAME, content.as_bytes())).await {
+            Ok(()) => self.saved = Some(saved),
             Err(error) => tracing::warn!(%error, "cannot save the time by which rows expire"),
         }
     }
 }
 
-/// A damaged file counts as absent, so that it does not stop expiry.
-async fn load_time(node: &Node) -> Result<Option<i64>> {
+/// Returns `Some(None)` for a damaged file, which neither stops expiry nor confirms a jump.
+async fn load_time(node: &Node) -> Result<Option<Option<SavedTime>>> {
     let disk = node.store.get_disk();
-    let content = run_blocking(move || disk.read_recoverable_file(FILE_NAME)).await?;
-    let time = content.and_then(|content| str::from_utf8(&content).ok()?.parse().ok());
-    Ok(time.filter(|&time| time >= MIN_PLAUSIBLE_TIME))
+    match run_blocking(move || disk.read_file(FILE_NAME)).await {
+        Err(error) if error.state == SqlState::DATA_CORRUPTED => Ok(Some(None)),
+        content => Ok(content?.map(|content| parse_time(&content))),
+    }
 }
 
-/// Includes the neighbours, so that the correction of a clock that was behind is not a jump.
-async fn read_latest_time(node: &Node) -> i64 {
-    let topology = node.mesh.get_topology();
-    let neighbours =
-        topology.contains(node.get_id()).then(|| topology.get_neighbours(node.get_id()));
-    let requests: Vec<_> =
-        neighbours.unwrap_or_default().iter().map(|&peer| read_wall_clock(node, peer)).collect();
-    join_all(requests).await.into_iter().flatten().fold((node.config.wall_clock)(), i64::max)
+fn parse_time(content: &[u8]) -> Option<SavedTime> {
+    let text = str::from_utf8(content).ok()?;
+    let time = text.trim_end_matches(JUMP_SUFFIX).parse().ok()?;
+    (time >= MIN_PLAUSIBLE_TIME)
+        .then_some(SavedTime { time, has_jumped: text.ends_with(JUMP_SUFFIX) })
+}
+
+/// Returns the latest time that over half of the steady clocks of the neighbours and the other voters
+/// have reached, or `None` if none has been set. Fails unless a majority of the voters replies.
+pub async fn read_peer_time(node: &Node, catalog: &CatalogSnapshot) -> Result<Option<i64>> {
+    let peers = list_clock_peers(node, catalog);
+    let replies = join_all(peers.iter().map(|peer| read_steady_clock(node, peer))).await;
+    check_voter_majority(catalog, &peers, &replies)?;
+    let other_replies = peers.iter().zip(replies).filter(|(peer, _)| *peer != node.get_id());
+    let mut times = Vec::from_iter(other_replies.filter_map(|(_, reply)| reply.ok()));
+    times.retain(|&time| time >= MIN_PLAUSIBLE_TIME);
+    times.sort();
+    Ok(times.get(times.len().saturating_sub(1) / 2).copied())
 }

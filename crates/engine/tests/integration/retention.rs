@@ -10,6 +10,7 @@ use cutwise_types::{MICROSECONDS_PER_DAY, NodeId};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{check_on_new_cluster, check_script};
+use crate::healing::run_blackout;
 use crate::stale_catalogs::{partition_nodes, start_grid_with_leaf};
 
 const SCHEMA: &str = "CREATE TABLE events (id INTEGER, seen_at TIMESTAMPTZ)
@@ -137,6 +138,73 @@ async fn small_jump_of_all_clocks_soon_after_a_restart_deletes_no_current_row() 
     }
     sleep(3 * EXPIRY_TIME).await;
     check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+}
+
+/// Gives node 1 a row that expires in one day, and moves the clocks of the triangle by `day_counts`.
+async fn insert_row_and_shift_clocks(cluster: &TestCluster, day_counts: [i64; 3]) {
+    sleep(EXPIRY_TIME).await;
+    let insert = "INSERT INTO events VALUES (1, now() - INTERVAL '89 days')";
+    cluster.run_sql(NodeId(1), insert).await.unwrap();
+    for (node, day_count) in (0..3).map(NodeId).zip(day_counts) {
+        cluster.shift_wall_clock(node, day_count * MICROSECONDS_PER_DAY);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jump_of_all_clocks_while_the_home_is_off_deletes_no_current_row() {
+    let cluster = start_triangle(SCHEMA).await;
+    insert_row_and_shift_clocks(&cluster, [2; 3]).await;
+    cluster.crash_node(NodeId(1));
+    partition_nodes(&cluster, &[1]);
+    cluster.start_node(NodeId(1)).await.unwrap();
+    sleep(2 * EXPIRY_TIME).await;
+    cluster.network.heal_all();
+    sleep(3 * EXPIRY_TIME).await;
+    check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn blackout_does_not_confirm_an_earlier_jump_of_all_clocks() {
+    let cluster = start_triangle(SCHEMA).await;
+    insert_row_and_shift_clocks(&cluster, [2; 3]).await;
+    sleep(EXPIRY_TIME).await;
+    run_blackout(&cluster, &[]).await;
+    sleep(3 * EXPIRY_TIME).await;
+    check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_that_is_fast_at_a_first_start_does_not_hide_a_later_jump() {
+    for fast_node in [NodeId(0), NodeId(1)] {
+        let cluster = start_triangle(SCHEMA).await;
+        sleep(EXPIRY_TIME).await;
+        cluster.shift_wall_clock(fast_node, 30 * MICROSECONDS_PER_DAY);
+        for node in [fast_node, NodeId(1)] {
+            cluster.get_disk(node).remove_file("expiry-time").unwrap();
+            cluster.start_node(node).await.unwrap();
+        }
+        sleep(EXPIRY_TIME).await;
+        cluster.shift_wall_clock(fast_node, -30 * MICROSECONDS_PER_DAY);
+        insert_row_and_shift_clocks(&cluster, [2; 3]).await;
+        sleep(3 * EXPIRY_TIME).await;
+        check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_expire_on_time_after_a_long_outage_of_their_home() {
+    let cluster = start_triangle(SCHEMA).await;
+    sleep(EXPIRY_TIME).await;
+    let insert = "INSERT INTO events VALUES (1, now() - INTERVAL '89 days 23:59')";
+    cluster.run_sql(NodeId(1), insert).await.unwrap();
+    let disk = cluster.get_disk(NodeId(1));
+    let content = disk.read_file("expiry-time").unwrap().unwrap();
+    let saved_time: i64 = str::from_utf8(&content).unwrap().parse().unwrap();
+    let earlier_time = saved_time - 30 * MICROSECONDS_PER_DAY;
+    disk.replace_file("expiry-time", earlier_time.to_string().as_bytes()).unwrap();
+    cluster.start_node(NodeId(1)).await.unwrap();
+    sleep(3 * EXPIRY_TIME).await;
+    check_script(&cluster, "1: SELECT id FROM events => []").await;
 }
 
 #[tokio::test(start_paused = true)]
