@@ -6,5 +6,5 @@
   the same rows and names since.
 - **Why it is open:** Nothing can restore them while that disk is absent. At its return, applying them would delete rows or replace
   tables that later transactions have read. Listing them for the operator, as is done for diverged rows, is possible and was not attempted.
-- **Test:** `known_bug_returning_disk_does_not_restore_its_deletions` and
-  `known_bug_forced_recovery_discards_a_table_that_only_a_lost_voter_knows`, expected to fail.
+- **Test:** `known_bug_forced_recovery_discards_a_table_that_only_a_lost_voter_knows`, expected to fail.
+- **Later:** [Lost deletions are now kept and reported](bug-K5-lost-deletions.md).

@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use cutwise_catalog::RecoveryChange;
+use cutwise_catalog::{CatalogSnapshot, RecoveryChange};
 use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
-use cutwise_storage::DivergedCopy;
+use cutwise_storage::{DivergedCopy, DivergenceKind};
 use cutwise_types::{Error, NodeSet, Result, TableSchema};
 use tokio::time::sleep;
 
@@ -42,31 +42,38 @@ async fn import_saved_copies(node: &Node) -> Result<()> {
 }
 
 async fn import_copy(node: &Node, copy: DivergedCopy) -> Result<()> {
-    let catalog = node.catalog.refresh().await?;
-    for (id, rows) in node.store.read_diverged_copy(copy).await? {
+    let rows = node.store.read_diverged_copy(copy).await?;
+    for (&id, snapshot) in &rows.tables {
         // Otherwise a `DROP` has removed the rows.
-        if let Some(source) = catalog.get_table_by_id(id) {
-            import_rows(node, copy, source, rows).await?;
+        if let Some(source) = node.catalog.refresh().await?.get_table_by_id(id) {
+            import_rows(node, copy, rows.compute_import_id(id), source, snapshot).await?;
         }
     }
-    node.store.remove_diverged_copy(copy).await
+    node.store.remove_diverged_rows(rows).await
 }
 
-/// A repetition after a crash finds the table by its name, and inserts nothing twice.
+/// A repetition after a crash finds the table by `import_id`, and inserts nothing twice.
 async fn import_rows(
     node: &Node,
     copy: DivergedCopy,
+    import_id: u64,
     source: &TableSchema,
-    rows: TableSnapshot,
+    rows: &TableSnapshot,
 ) -> Result<()> {
-    let mut name = source.name.clone();
-    while name.len() > MAX_NAME_PREFIX_BYTES {
-        name.pop();
-    }
-    // Two tables may have the same prefix.
-    name = format!("{name}_diverged_{:016x}", copy.id.wrapping_add(source.id.0.into()));
+    let (infix, advice) = match copy.kind {
+        DivergenceKind::Insertions => ("diverged", "that their home has lost; insert"),
+        DivergenceKind::Deletions => ("deleted", "whose deletion their home has lost; delete"),
+    };
+    let suffix = format!("_{infix}_{import_id:016x}");
+    // The source table may have had another name at the first attempt.
+    let find_table = |catalog: &CatalogSnapshot| {
+        let names = catalog.list_diverged_tables(copy.home);
+        catalog.get_table(names.iter().find(|name| name.ends_with(&suffix))?).cloned()
+    };
+    let name =
+        source.name[..source.name.floor_char_boundary(MAX_NAME_PREFIX_BYTES)].to_owned() + &suffix;
     let mut catalog = node.catalog.get_snapshot();
-    if catalog.get_table(&name).is_none() {
+    if find_table(&catalog).is_none() {
         // The table would otherwise be reported while it cannot be filled.
         drop(node.begin_write().await?);
         let schema = TableSchema {
@@ -80,7 +87,7 @@ async fn import_rows(
         let change = RecoveryChange::CreateDivergedTable(schema).apply_to(copy.home);
         catalog = node.catalog.propose(change).await?;
     }
-    let table = catalog.get_table(&name);
+    let table = find_table(&catalog);
     let table = table.ok_or_else(|| Error::internal(format!("table \"{name}\" was dropped")))?;
     let mut load = node.store.begin_bulk_load(table.clone()).await?;
     for part in &rows.parts {
@@ -97,9 +104,9 @@ async fn import_rows(
     guard.append().await?.wait_for_acknowledgement().await?;
     tracing::warn!(
         home = catalog.topology.get_name(copy.home),
-        table = name,
+        table = table.name,
         row_count = rows.count_live_rows(),
-        "kept rows that their home has lost; insert them again, then drop the table"
+        "kept rows {advice} them again, then drop the table"
     );
     Ok(())
 }

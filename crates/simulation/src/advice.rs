@@ -49,6 +49,7 @@ impl Clients {
     ) -> Option<Result<()>> {
         let nodes =
             names.split(',').filter_map(|name| self.cluster.genesis.topology.find_node(name));
+        self.history.lock().declared_nodes.extend(nodes.clone());
         nodes.for_each(|node| self.record_disk_loss(node));
         let mut statement = format!("ALTER CLUSTER DECLARE LOST '{names}'");
         let mut result = self.run_sql(node, &statement).await?.map(drop);

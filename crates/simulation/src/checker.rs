@@ -97,6 +97,10 @@ fn check_snapshot(
                 && history.restoration_time.is_none_or(|time| query.start_time < time)
                 && !has_surviving_copy(history, write, &lost_disks)
             || history.may_be_discarded(write.node, query.end_time)
+            || history
+                .rollbacks
+                .iter()
+                .any(|rollback| rollback.hides_write(number, write.node, query.end_time))
         {
             continue;
         }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_engine::{Node, StatementResult, TestCluster};
-use cutwise_types::{NodeId, NodeSet, Result, SqlState};
+use cutwise_types::{NodeId, NodeSet, Position, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::audit::ActionRecord;
 use crate::model::{Change, QueryShape, Row};
+use crate::rollback::Rollback;
 
 /// A simulated time. `event_index` orders the events of one instant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +35,9 @@ pub struct History {
     pub restoration_time: Option<Time>,
     /// When each node was first declared lost, or lost the content of its disk.
     pub disk_loss_times: BTreeMap<NodeId, Time>,
+    /// The nodes that an operator has tried to declare lost.
+    pub declared_nodes: NodeSet,
+    pub rollbacks: Vec<Rollback>,
     /// For each home, a time before the first fault, and the nodes that had all its rows then.
     pub complete_copies: BTreeMap<NodeId, (Time, NodeSet)>,
     /// A node that runs on the disk of another installation gets no statements.
@@ -80,6 +84,8 @@ pub struct WriteRecord {
     pub start_time: Time,
     /// `None` if the node crashed first.
     pub reply: Option<(Time, Result<()>)>,
+    /// The last confirmed entry of the home when it acknowledged the write.
+    pub position: Option<Position>,
 }
 
 #[derive(Debug)]
@@ -134,18 +140,29 @@ impl Clients {
 
     pub fn record_disk_loss(&self, node: NodeId) {
         let time = self.record_time();
-        self.history.lock().disk_loss_times.entry(node).or_insert(time);
+        let mut history = self.history.lock();
+        history.disk_loss_times.entry(node).or_insert(time);
+        for rollback in &mut history.rollbacks {
+            rollback.lost_nodes.insert(node);
+        }
     }
 
     /// Returns `None` if the node is down or crashes.
     pub async fn run_write(&self, node: NodeId, change: Change) -> Option<Result<()>> {
-        self.find_serving_node(node)?;
+        let store = self.find_serving_node(node)?.store;
         let start_time = self.record_time();
         let (number, writer) = {
             let mut history = self.history.lock();
             let number = history.writes.len();
             let writer = history.idle_writers.entry(node).or_default().pop().unwrap_or(number);
-            history.writes.push(WriteRecord { node, writer, change, start_time, reply: None });
+            history.writes.push(WriteRecord {
+                node,
+                writer,
+                change,
+                start_time,
+                reply: None,
+                position: None,
+            });
             (number, writer)
         };
         let result = self.run_sql(node, &change.format_sql(writer, number)).await;
@@ -153,6 +170,8 @@ impl Clients {
         let mut history = self.history.lock();
 
         history.writes[number].reply = result.clone().map(|result| (end_time, result));
+        history.writes[number].position =
+            (result == Some(Ok(()))).then(|| store.get_own_status().position);
         if result == Some(Ok(())) || history.writes[number].is_refused() {
             history.idle_writers.entry(node).or_default().push(writer);
         }

@@ -12,6 +12,7 @@ mod faults;
 mod membership;
 mod model;
 mod orphans;
+mod rollback;
 mod scenario;
 mod soak;
 mod summary;

@@ -30,6 +30,11 @@ fn promises_hold_in_further_outages() {
 }
 
 #[test]
+fn old_disks_hide_only_writes_that_no_reachable_disk_knows_of() {
+    check_simulation("--schedule=old-disks --seed-count=60");
+}
+
+#[test]
 fn promises_hold_in_recoveries_with_a_cluster_id() {
     check_simulation("--schedule=recovery-with-cluster-id --seed-count=84");
 }

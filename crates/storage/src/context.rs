@@ -154,7 +154,16 @@ impl Context {
     pub fn estimate_transfer_time(&self, peer: NodeId, byte_count: usize) -> Duration {
         let topology = self.mesh.get_topology();
         let link = topology.find_link(self.node, peer);
-        let rate = link.map_or(DEFAULT_BYTES_PER_SECOND, |link| link.get_bytes_per_second());
+        // A relayed message may take any link of either end.
+        let find_slowest_rate = || {
+            let ends = [self.node, peer].into_iter().filter(|&end| topology.contains(end));
+            let pairs = ends.flat_map(|end| {
+                topology.get_neighbours(end).iter().map(move |&other| (end, other))
+            });
+            let links = pairs.filter_map(|(end, other)| topology.find_link(end, other));
+            links.map(|link| link.get_bytes_per_second()).fold(DEFAULT_BYTES_PER_SECOND, f64::min)
+        };
+        let rate = link.map_or_else(find_slowest_rate, |link| link.get_bytes_per_second());
         Duration::from_secs_f64(byte_count as f64 / rate)
     }
 

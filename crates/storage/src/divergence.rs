@@ -1,80 +1,47 @@
-//! Saves the rows of a copy that its home's current history never had.
+//! Saves the insertions and deletions of a copy that its home's current history never had.
 //!
 //! They may have been acknowledged before the home lost them. A copy saves them in files of their
 //! own before it is overwritten or freed, and the engine moves them from there into tables.
 
+mod deletions;
+mod files;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cutwise_disk::Disk;
 use cutwise_runtime::{encode_message, run_blocking};
-use cutwise_segment::{Segment, SegmentId, TableSnapshot};
+use cutwise_segment::{SegmentId, TableSnapshot};
 use cutwise_transport::Class;
-use cutwise_types::{Error, NodeId, Position, Result, TableId};
+use cutwise_types::{NodeId, Position, Result, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Store;
 use crate::context::{CALL_TIMEOUT, Context, create_refusal};
-use crate::fragment::Fragment;
 use crate::fragment::lineage::Lineage;
 use crate::local::LocalCopy;
-use crate::local::log_format::{Record, decode_records, encode_checkpoint};
 use crate::local::scrubber::discard_all_corrupted_segments;
 use crate::local::state::Role;
 use crate::protocol::Request;
+use deletions::fetch_deleted_rows;
+pub use files::{DivergedCopy, DivergenceKind};
 
-/// Names the files with the diverged rows of one copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DivergedCopy {
-    pub home: NodeId,
-    /// A hash of the node that had the copy, its position and its diverged row counts.
-    pub id: u64,
+/// The readable rows of a [`DivergedCopy`].
+pub struct DivergedRows {
+    copy: DivergedCopy,
+    pub tables: BTreeMap<TableId, TableSnapshot>,
+    damaged_segment_ids: Vec<SegmentId>,
 }
 
-impl DivergedCopy {
-    fn parse_name(name: &str) -> Option<Self> {
-        let (home, id) = name.strip_prefix("diverged-")?.strip_suffix(".log")?.split_once('-')?;
-        let copy = Self { home: NodeId(home.parse().ok()?), id: u64::from_str_radix(id, 16).ok()? };
-        (copy.get_log_name() == name).then_some(copy)
-    }
-
-    fn get_name_prefix(self) -> String {
-        format!("diverged-{}-{:016x}", self.home.0, self.id)
-    }
-
-    fn get_log_name(self) -> String {
-        self.get_name_prefix() + ".log"
-    }
-
-    fn get_segment_name(self, id: SegmentId) -> String {
-        format!("{}-{id}.segment", self.get_name_prefix())
-    }
-
-    /// The log comes last, so the rows are saved whole or not at all. Blocking.
-    fn write_files(self, disk: &dyn Disk, rows: &Fragment) -> Result<()> {
-        for segment in rows.tables.values().flat_map(|table| table.list_segments()) {
-            disk.replace_essential_file(
-                &self.get_segment_name(segment.id()),
-                &segment.read_bytes()?,
-            )?;
-        }
-        disk.replace_essential_file(&self.get_log_name(), &encode_checkpoint(rows))
-    }
-
-    /// Blocking.
-    fn read_files(self, disk: &dyn Disk) -> Result<Fragment> {
-        let name = self.get_log_name();
-        let (mut records, _) = decode_records(&name, &disk.read_file(&name)?.unwrap_or_default())?;
-        let Some(Record::Checkpoint(image)) = records.pop() else {
-            return Err(Error::corrupted(format!("{name} has no checkpoint")));
+impl DivergedRows {
+    /// Returns an id that a repeated read gives the same rows of `table`. The rows of a repaired
+    /// segment get another one.
+    pub fn compute_import_id(&self, table: TableId) -> u64 {
+        let parts = match self.copy.kind {
+            DivergenceKind::Insertions => &self.tables[&table].parts[..],
+            DivergenceKind::Deletions => &[],
         };
-        let find_segment =
-            |id| Segment::open_file(disk.map_file(&self.get_segment_name(id)).ok()??).ok();
-        let rows = image.restore_fragment(&find_segment)?;
-        match rows.count_missing_rows() {
-            0 => Ok(rows),
-            count => Err(Error::corrupted(format!("the segments of {name} lack {count} rows"))),
-        }
+        let first_row_ids = Vec::from_iter(parts.iter().map(|part| part.first_row_id));
+        xxh3_64(&encode_message(&(self.copy.id, table, first_row_ids)))
     }
 }
 
@@ -90,28 +57,25 @@ impl Store {
         self.get_context().diverged_copy_notification.notified().await
     }
 
-    pub async fn read_diverged_copy(
-        &self,
-        copy: DivergedCopy,
-    ) -> Result<BTreeMap<TableId, TableSnapshot>> {
+    pub async fn read_diverged_copy(&self, copy: DivergedCopy) -> Result<DivergedRows> {
         let disk = self.get_disk();
-        let rows = run_blocking(move || copy.read_files(&*disk)).await?;
-        Ok(rows.tables.iter().map(|(&id, table)| (id, table.create_snapshot())).collect())
+        let (mut rows, damaged_segment_ids) = run_blocking(move || copy.read_files(&*disk)).await?;
+        if copy.kind == DivergenceKind::Deletions {
+            rows = fetch_deleted_rows(self.get_context(), &self.open_copy(copy.home), rows).await?;
+        }
+        let tables = rows.tables.iter().filter(|(_, table)| !table.parts.is_empty());
+        let tables = tables.map(|(&id, table)| (id, table.create_snapshot())).collect();
+        Ok(DivergedRows { copy, tables, damaged_segment_ids })
     }
 
-    pub async fn remove_diverged_copy(&self, copy: DivergedCopy) -> Result<()> {
-        let (disk, prefix) = (self.get_disk(), copy.get_name_prefix());
-        run_blocking(move || {
-            disk.remove_file(&copy.get_log_name())?;
-            let mut names = disk.list_files()?;
-            names.retain(|name| name.starts_with(&prefix) && name.ends_with(".segment"));
-            names.iter().try_for_each(|name| disk.remove_file(name))
-        })
-        .await
+    /// Removes `rows` from their copy. Fails if the rows of damaged segments remain in it.
+    pub async fn remove_diverged_rows(&self, rows: DivergedRows) -> Result<()> {
+        let disk = self.get_disk();
+        run_blocking(move || rows.copy.remove_files_except(&*disk, &rows.damaged_segment_ids)).await
     }
 }
 
-/// Saves the rows of `copy` that `successor` never had. Fails unless the copy is at `position`.
+/// Saves the changes of `copy` that `successor` never had. Fails unless the copy is at `position`.
 pub(crate) async fn save_diverged_rows(
     context: &Context,
     copy: &LocalCopy,
@@ -129,11 +93,24 @@ pub(crate) async fn save_diverged_rows(
     let row_counts: Vec<_> =
         rows.tables.iter().map(|(&id, table)| (id, table.count_live_rows())).collect();
     let id = xxh3_64(&encode_message(&(context.node, position, &row_counts)));
-    if row_counts.is_empty() || copy.read_state().log.condition.saved_rows_id == Some(id) {
+    let has_lost_entries =
+        !fragment.tables.is_empty() && !successor.descends_from(&fragment.describe_lineage());
+    if row_counts.is_empty() && !has_lost_entries
+        || copy.read_state().log.condition.saved_rows_id == Some(id)
+    {
         return Ok(());
     }
-    let (disk, diverged_copy) = (Arc::clone(&context.disk), DivergedCopy { home: copy.home, id });
-    run_blocking(move || diverged_copy.write_files(&*disk, &rows)).await?;
+    let (disk, home) = (Arc::clone(&context.disk), copy.home);
+    let deletions_id = xxh3_64(&encode_message(&(context.node, position)));
+    run_blocking(move || {
+        if has_lost_entries {
+            let deletions =
+                DivergedCopy { home, id: deletions_id, kind: DivergenceKind::Deletions };
+            deletions.write_files(&*disk, &fragment.strip_rows())?;
+        }
+        DivergedCopy { home, id, kind: DivergenceKind::Insertions }.write_files(&*disk, &rows)
+    })
+    .await?;
     copy.update_state(|state| {
         state.log.condition.saved_rows_id = Some(id);
         state.log.request_checkpoint();

@@ -33,8 +33,10 @@ pub use cutwise_disk::{Disk, FileSystemDisk};
 #[cfg(feature = "testing")]
 pub use cutwise_disk::{DiskImage, MemoryDisk};
 pub use cutwise_types::Position;
-pub use divergence::DivergedCopy;
+pub use divergence::{DivergedCopy, DivergedRows, DivergenceKind};
 pub use fragment::keys::{create_duplicate_key_error, find_rows_by_key};
+#[cfg(feature = "testing")]
+pub use local::loader::read_watermark;
 pub use pin::{Fence, Pin, compute_max_lease};
 pub use seeder::FragmentSeeder;
 pub use status::{CopyStatus, HandoverStatus, ReplicaStatus, TableStatus};

@@ -1,14 +1,19 @@
 //! Determines what remains of a fragment without the disks of some nodes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cutwise_types::{NodeId, NodeSet, Position, Result};
+use tokio::time::{Instant, sleep};
 
 use crate::StoreConfiguration;
 use crate::context::{Context, create_refusal};
 use crate::divergence::request_lineage;
 use crate::home::witness::list_witnesses;
 use crate::survey::{CopyReport, describe_copies, list_unverified_nodes};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+const FETCH_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What remains of the fragment of a lost home.
 #[derive(Debug)]
@@ -43,7 +48,7 @@ pub(crate) async fn assess_running_home(
 ) -> Result<Option<LossRisk>> {
     let mut nodes = NodeSet::from_iter(context.list_neighbours(home)).difference(lost_nodes);
     nodes.insert(home);
-    let reports = describe_copies(context, home, &nodes).await;
+    let reports = describe_copies_after_fetches(context, home, &nodes).await;
     let Some(report) = reports.get(&home) else {
         return Err(create_refusal(format!(
             "node {} does not reply",
@@ -57,6 +62,23 @@ pub(crate) async fn assess_running_home(
         lacks_rows: lacks_rows(&reports, report.position),
     };
     Ok((!risk.candidates.is_empty() || risk.lacks_rows).then_some(risk))
+}
+
+/// Gives copies that each lack rows time to fetch them from each other.
+async fn describe_copies_after_fetches(
+    context: &Context,
+    home: NodeId,
+    nodes: &NodeSet,
+) -> BTreeMap<NodeId, CopyReport> {
+    let deadline = Instant::now() + FETCH_TIMEOUT;
+    loop {
+        let reports = describe_copies(context, home, nodes).await;
+        let position = reports.values().map(|report| report.position).max().unwrap_or_default();
+        if !lacks_rows(&reports, position) || Instant::now() >= deadline {
+            return reports;
+        }
+        sleep(FETCH_POLL_INTERVAL).await;
+    }
 }
 
 /// Whether each copy that has reached `position` lacks rows.
@@ -79,7 +101,7 @@ pub(crate) async fn find_surviving_copies(
     let mut candidates: NodeSet = listed.iter().copied().collect();
     loop {
         let nodes = candidates.union(&witnesses).intersection(&survivors);
-        let reports = describe_copies(context, home, &nodes).await;
+        let reports = describe_copies_after_fetches(context, home, &nodes).await;
         let required = candidates.intersection(&survivors);
         if let Some(silent) = required.iter().find(|node| !reports.contains_key(node)) {
             return Err(create_refusal(format!(

@@ -53,7 +53,8 @@ fn advise_on_losses(catalog: &CatalogSnapshot) -> Vec<Advice> {
         let (name, tables) = (catalog.topology.get_name(home), catalog.list_diverged_tables(home));
         if !tables.is_empty() {
             let text = format!(
-                "Rows that {name} has lost are kept in {}. Insert them on {name} again, then drop \
+                "Writes that {name} has lost are kept in {}. On {name}, delete the rows of each \
+                 NAME_deleted_ID from NAME, and insert those of each NAME_diverged_ID. Then drop \
                  those tables.",
                 tables.join(", ")
             );

@@ -212,15 +212,20 @@ async fn recovery_during_a_partition_needs_force_and_no_drop_frees_the_later_wri
 
 #[tokio::test(start_paused = true)]
 async fn home_refuses_after_its_disk_and_that_of_a_candidate_are_both_replaced() {
-    // The blocked links deliver the reports of the writes to the witnesses when they heal.
-    check_both_disks_replaced(Duration::ZERO, "has lost acknowledged").await;
-    // The blocked links fail first, which discards those reports.
-    check_both_disks_replaced(3 * SECOND, "may have lost acknowledged").await;
+    // The blocked links fail before they heal, which discards the reports to the witnesses.
+    for added_partition_time in [Duration::ZERO, 3 * SECOND] {
+        check_both_disks_replaced(&[CENTRE, FIRST], added_partition_time, "may have lost").await;
+    }
+    check_both_disks_replaced(&[SECOND_CANDIDATE], Duration::ZERO, "has lost").await;
 }
 
-async fn check_both_disks_replaced(added_partition_time: Duration, expected_message: &str) {
+async fn check_both_disks_replaced(
+    side: &[NodeId],
+    added_partition_time: Duration,
+    expected_message: &str,
+) {
     let cluster = start_grid().await;
-    set_partition(&cluster, &[CENTRE, FIRST]);
+    set_partition(&cluster, side);
     let insert = "INSERT INTO events SELECT 3 FROM generate_series(1, 100000)";
     cluster.run_sql(CENTRE, insert).await.unwrap();
     sleep(added_partition_time).await;
@@ -228,7 +233,8 @@ async fn check_both_disks_replaced(added_partition_time: Duration, expected_mess
     let image = cluster.get_disk(FIRST).take_image();
     replace_node(&cluster, FIRST).await;
     replace_node(&cluster, CENTRE).await;
-    let script = format!("4: {INSERT} => 57P03 {expected_message}\n7: {COUNT} => 57P03 s004");
+    let script =
+        format!("4: {INSERT} => 57P03 {expected_message} acknowledged\n7: {COUNT} => 57P03 s004");
     check_script(&cluster, &script).await;
 
     cluster.get_disk(CENTRE).replace_file("accept-data-loss", &[]).unwrap();
@@ -372,6 +378,45 @@ async fn known_bug_rollback_of_both_disks_hides_a_write_of_a_cut_off_pair() {
     check_rollback_is_detected(true).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn witness_knows_of_a_write_that_a_silently_failed_candidate_has_missed() {
+    let cluster = start_grid().await;
+    cluster.run_sql(CENTRE, INSERT).await.unwrap();
+    sleep(SECOND).await;
+    let images = take_images(&cluster, &[CENTRE, FIRST]);
+    set_partition(&cluster, &[SECOND_CANDIDATE]);
+    cluster.run_sql(CENTRE, INSERT).await.unwrap();
+    cluster.crash_node(CENTRE);
+    cluster.crash_node(FIRST);
+    sleep(5 * SECOND).await;
+    cluster.network.heal_all();
+    restart_on_images(&cluster, images).await;
+    check_script(&cluster, &format!("4: {INSERT} => 57P03 has lost acknowledged writes")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn survivors_that_together_have_all_rows_need_no_force() {
+    let cluster = start_grid().await;
+    for first in [1, 2] {
+        let insert = format!(
+            "INSERT INTO events SELECT i::bigint * i % 1000000007 \
+             FROM generate_series({first}, 200000) AS series (i)"
+        );
+        cluster.run_sql(CENTRE, &insert).await.unwrap();
+    }
+    sleep(20 * SECOND).await;
+    cluster.crash_node(CENTRE);
+    for (index, node) in [FIRST, SECOND_CANDIDATE].into_iter().enumerate() {
+        let mut names = cluster.get_disk(node).list_files().unwrap();
+        names.retain(|name| name.starts_with("fragment-4-"));
+        cluster.get_disk(node).remove_file(&names[index]).unwrap();
+        cluster.start_node(node).await.unwrap();
+    }
+    sleep(2 * SECOND).await;
+    check_script(&cluster, "7: ALTER CLUSTER DECLARE LOST 's004' => ALTER CLUSTER").await;
+    assert_eq!(count_rows(&cluster, READER, COUNT).await, (400_009, false));
+}
+
 /// After a blackout `LEAF` stays off, and its replica runs on a disk that lacks the last write.
 async fn check_old_replica_needs_force(cluster: TestCluster, erased_nodes: &[NodeId]) {
     cluster.run_sql(LEAF, INSERT).await.unwrap();
@@ -416,22 +461,125 @@ async fn acceptance_file_that_precedes_a_loss_does_not_accept_it() {
     retry_statement(&cluster, LEAF, INSERT).await;
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a deleted row exists")]
-async fn known_bug_returning_disk_does_not_restore_its_deletions() {
-    let cluster = start_grid().await;
-    retry_statement(&cluster, CENTRE, "INSERT INTO events VALUES (7)").await;
+/// `CENTRE` continues on an empty disk without `lost_write`, which `FIRST` has. Returns its old disk.
+async fn lose_write(cluster: &TestCluster, lost_write: &str) -> DiskImage {
+    sleep(20 * SECOND).await;
+    set_partition(cluster, &[CENTRE, FIRST]);
+    cluster.run_sql(CENTRE, &format!("SET cutwise.scope = 'local'; {lost_write}")).await.unwrap();
+    cluster.crash_node(CENTRE);
+    cluster.crash_node(FIRST);
     sleep(5 * SECOND).await;
-    set_partition(&cluster, &[CENTRE, FIRST]);
-    let deletion = "DELETE FROM events WHERE id = 7 AND cutwise_node = current_node()";
-    cluster.run_sql(CENTRE, deletion).await.unwrap();
-    crash_both_copies(&cluster).await;
-    check_script(&cluster, FORCE).await;
-    replace_node(&cluster, CENTRE).await;
-    retry_statement(&cluster, CENTRE, INSERT).await;
+    cluster.network.heal_all();
+    check_script(cluster, FORCE).await;
+    let image = cluster.get_disk(CENTRE).take_image();
+    replace_node(cluster, CENTRE).await;
+    retry_statement(cluster, CENTRE, INSERT).await;
+    image
+}
+
+/// Returns the row count and the sum of the ids of each table whose name matches `pattern`.
+async fn summarize_tables(cluster: &TestCluster, pattern: &str) -> Vec<String> {
+    let query = format!("SELECT table_name FROM cutwise.tables WHERE table_name LIKE '{pattern}'");
+    let mut summaries = Vec::new();
+    for name in retry_statement(cluster, READER, &query).await {
+        let query = format!("SELECT count(*), sum(id) FROM {name}");
+        summaries.extend(retry_statement(cluster, READER, &query).await);
+    }
+    summaries.sort();
+    summaries
+}
+
+#[tokio::test(start_paused = true)]
+async fn returning_disk_reports_the_rows_of_its_lost_deletions_and_updates() {
+    for returning_node in [FIRST, CENTRE] {
+        let cluster = start_grid().await;
+        retry_statement(&cluster, CENTRE, "INSERT INTO events VALUES (10), (20), (40), (80)").await;
+        let lost_write = "DELETE FROM events WHERE id IN (10, 40); \
+                          UPDATE events SET id = 21 WHERE id = 20";
+        let image = lose_write(&cluster, lost_write).await;
+        let deletion = "DELETE FROM events WHERE id = 40 AND cutwise_node = current_node()";
+        retry_statement(&cluster, CENTRE, deletion).await;
+        match returning_node {
+            CENTRE => restart_on_images(&cluster, vec![(CENTRE, image)]).await,
+            _ => return_node(&cluster, FIRST).await,
+        }
+        assert_eq!(summarize_tables(&cluster, "events_deleted_%").await, ["2|30"]);
+        assert_eq!(read_diverged_tables(&cluster).await, [["21|1"]]);
+        let script =
+            "7: SELECT node FROM cutwise.nodes WHERE diverged_tables LIKE '%_deleted_%' => [s004]";
+        check_script(&cluster, script).await;
+        assert_eq!(list_diverged_files(&cluster, returning_node, ""), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_deletions_of_many_rows_are_reported() {
+    for (condition, expected) in [("id % 2 = 0", "50000|2500050000"), ("true", "100001|5000050001")]
+    {
+        let cluster = start_grid().await;
+        let insert = "INSERT INTO events SELECT generate_series(1, 100000)";
+        retry_statement(&cluster, CENTRE, insert).await;
+        lose_write(&cluster, &format!("DELETE FROM events WHERE {condition}")).await;
+        return_node(&cluster, FIRST).await;
+        assert_eq!(summarize_tables(&cluster, "events_d%").await, [expected]);
+    }
+}
+
+fn list_diverged_files(cluster: &TestCluster, node: NodeId, suffix: &str) -> Vec<String> {
+    let mut names = cluster.get_disk(node).list_files().unwrap();
+    names.retain(|name| name.starts_with("diverged-") && name.ends_with(suffix));
+    names
+}
+
+/// `FIRST` has saved a segment and one further row as diverged, and has stopped before their import.
+async fn start_cluster_with_diverged_files() -> TestCluster {
+    let cluster = start_grid().await;
+    let lost_write = "INSERT INTO events SELECT 3 FROM generate_series(1, 100000); COMMIT; \
+                      INSERT INTO events VALUES (5)";
+    lose_write(&cluster, lost_write).await;
+    cluster.start_node(FIRST).await.unwrap();
+    while list_diverged_files(&cluster, FIRST, ".log").is_empty() {
+        sleep(SECOND / 1000).await;
+    }
+    cluster.crash_node(FIRST);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_files_of_a_diverged_copy_withhold_only_their_own_rows() {
+    let cluster = start_cluster_with_diverged_files().await;
+    let disk = cluster.get_disk(FIRST);
+    // The copy itself is gone, so that it cannot be saved again.
+    disk.remove_file(LOG_NAME).unwrap();
+    let segment_name = &list_diverged_files(&cluster, FIRST, ".segment")[0];
+    disk.corrupt_file(segment_name, 3);
+    disk.corrupt_file(&list_diverged_files(&cluster, FIRST, ".log")[0], 30);
     return_node(&cluster, FIRST).await;
-    let rows = retry_statement(&cluster, READER, "SELECT id FROM events WHERE id = 7").await;
-    assert!(rows.is_empty(), "a deleted row exists");
+    assert_eq!(summarize_tables(&cluster, "events_d%").await, ["1|5"]);
+    disk.corrupt_file(segment_name, 3);
+    sleep(30 * SECOND).await;
+    assert_eq!(summarize_tables(&cluster, "events_d%").await, ["100000|300000", "1|5"]);
+    assert_eq!(list_diverged_files(&cluster, FIRST, ""), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_that_is_repeated_after_schema_changes_keeps_the_rows_once() {
+    let cluster = start_cluster_with_diverged_files().await;
+    let images = take_images(&cluster, &[FIRST]);
+    let log_name = &list_diverged_files(&cluster, FIRST, ".log")[0];
+    cluster.get_disk(FIRST).set_read_failure(Some(log_name));
+    return_node(&cluster, FIRST).await;
+    for change in ["ADD a INT", "ADD b INT", "ADD c INT", "DROP a", "DROP b"] {
+        retry_statement(&cluster, READER, &format!("ALTER TABLE events {change}")).await;
+    }
+    cluster.get_disk(FIRST).set_read_failure(None);
+    sleep(30 * SECOND).await;
+    assert_eq!(summarize_tables(&cluster, "%_diverged_%").await, ["100001|300005"]);
+    for change in ["RENAME c TO d", "RENAME TO alarms"] {
+        retry_statement(&cluster, READER, &format!("ALTER TABLE events {change}")).await;
+    }
+    restart_on_images(&cluster, images).await;
+    assert_eq!(summarize_tables(&cluster, "%_diverged_%").await, ["100001|300005"]);
 }
 
 #[tokio::test(start_paused = true)]

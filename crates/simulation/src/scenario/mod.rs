@@ -61,6 +61,8 @@ pub enum Schedule {
     NewKeys,
     /// Nodes restart with `cluster_id` in their topology file. No seed selects it.
     RecoveryWithClusterId,
+    /// A recovery that begins with backups on the disks of a write. No seed selects it.
+    OldDisks,
 }
 
 impl Schedule {
@@ -79,8 +81,9 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
         Schedule::General => scenario.run_schedule().await,
         Schedule::Outage => scenario.run_outage_schedule().await,
         Schedule::NewKeys => scenario.run_new_key_schedule().await,
-        Schedule::Recovery => scenario.run_recovery_schedule(false).await,
-        Schedule::RecoveryWithClusterId => scenario.run_recovery_schedule(true).await,
+        Schedule::Recovery | Schedule::RecoveryWithClusterId | Schedule::OldDisks => {
+            scenario.run_recovery_schedule(schedule).await
+        }
     };
     let progress = match outcome {
         Ok(()) => scenario.check_progress().await,

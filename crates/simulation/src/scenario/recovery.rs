@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use cutwise_engine::{NodeConfig, TestCluster};
 use cutwise_storage::DiskImage;
+use cutwise_topology::{Graph, Outages};
 use cutwise_types::{NodeId, NodeSet, Result as SqlResult};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::sleep;
 
-use super::{Scenario, retry_statement};
+use super::{Scenario, Schedule, retry_statement};
 use crate::advice::AdviceSource;
 use crate::faults::{Fault, choose_node, list_cut_links};
 
@@ -36,6 +37,9 @@ enum Outage {
     /// The home and a candidate keep running.
     Partition,
     RandomNodes,
+    /// The home and a candidate stop after a write, which the other candidate or all other nodes may
+    /// have missed. One of the two starts on a backup. The other does too, starts empty or stays off.
+    OldDisks,
 }
 
 struct Recovery<'a> {
@@ -51,20 +55,22 @@ struct Recovery<'a> {
 }
 
 impl Scenario {
-    pub(super) async fn run_recovery_schedule(
-        &mut self,
-        has_cluster_id: bool,
-    ) -> Result<(), String> {
+    pub(super) async fn run_recovery_schedule(&mut self, schedule: Schedule) -> Result<(), String> {
         use Outage::*;
         self.complete_initial_copies().await?;
         self.sleep_randomly(5000..10_000).await;
         let home = choose_node(&mut self.random, &self.topology.list_nodes());
         let outages =
             [HomeAndCandidate, CandidateAndHomeDisk, AllCurrentCopies, Partition, RandomNodes];
-        let outage = outages[self.random.random_range(0..outages.len())];
+        let outage = match schedule {
+            Schedule::OldDisks => OldDisks,
+            _ => outages[self.random.random_range(0..outages.len())],
+        };
         self.failure_prefix = format!("after the outage {outage:?} of {home:?}: ");
         let identity = self.clients.cluster.get_node(home).map(|node| node.mesh.get_identity());
-        let cluster_id = identity.and_then(|identity| identity.get_id()).filter(|_| has_cluster_id);
+        let cluster_id = identity
+            .and_then(|identity| identity.get_id())
+            .filter(|_| !matches!(schedule, Schedule::Recovery));
         for node in self.topology.list_nodes().iter() {
             self.clients.cluster.set_cluster_id(node, cluster_id);
         }
@@ -151,6 +157,25 @@ impl Recovery<'_> {
                     Fault::BlockedLinks(list_cut_links(&self.scenario.topology, &pair, false));
                 self.scenario.inject_fault(self.partition.insert(partition)).await;
             }
+            Outage::OldDisks => {
+                let sides = [NodeSet::new(), others, pair.clone()];
+                let side = sides.choose(&mut self.scenario.random).expect("there are sides");
+                let delay =
+                    Fault::BlockedLinks(list_cut_links(&self.scenario.topology, side, false));
+                self.scenario.inject_fault(&delay).await;
+                self.write_on_home().await;
+                self.scenario.inject_fault_without_burst(&Fault::Kill(pair.clone()));
+                self.scenario.sleep_randomly(0..4000).await;
+                self.repair_fault(&delay).await?;
+                let mut pair = Vec::from_iter(pair.iter());
+                pair.shuffle(&mut self.scenario.random);
+                self.restore_backup(pair[0]).await?;
+                match self.scenario.random.random_range(0..3) {
+                    0 => self.restore_backup(pair[1]).await?,
+                    1 => self.replace_disk(pair[1]).await?,
+                    _ => {}
+                }
+            }
             Outage::RandomNodes => {
                 let group =
                     nodes.iter().filter(|_| self.scenario.random.random_bool(0.3)).collect();
@@ -176,6 +201,7 @@ impl Recovery<'_> {
             36..38 => self.heal_partition().await?,
             _ => self.scenario.start_burst().await,
         }
+        self.record_unreachable_witnesses();
         self.write_on_home().await;
         let (clients, shape) = (self.scenario.clients.clone(), self.scenario.choose_shape());
         self.scenario
@@ -208,9 +234,13 @@ impl Recovery<'_> {
         self.scenario.clients.run_write(self.home, change).await;
     }
 
-    async fn replace_disk(&mut self, node: NodeId) -> Result<(), String> {
+    fn may_remove_disk(&self) -> bool {
         let max_count = MAX_REPLACED_DISK_COUNT.min(self.scenario.topology.get_node_count() / 3);
-        if self.removed_disks.len() >= max_count.max(1) {
+        self.removed_disks.len() < max_count.max(1)
+    }
+
+    async fn replace_disk(&mut self, node: NodeId) -> Result<(), String> {
+        if !self.may_remove_disk() {
             return Ok(());
         }
         tracing::info!("REPLACE the disk of {node:?}");
@@ -221,18 +251,50 @@ impl Recovery<'_> {
 
     /// Together with another lost disk, an old one may go undetected.
     async fn restore_backup(&mut self, node: NodeId) -> Result<(), String> {
-        let Scenario { random, topology, backups, clients, .. } = &mut *self.scenario;
-        let backup = backups[&node].choose(random).filter(|_| self.removed_disks.is_empty());
-        let Some(backup) = backup.cloned() else { return Ok(()) };
-        topology
-            .get_neighbours(node)
-            .iter()
-            .chain([&node])
-            .for_each(|&home| clients.excuse_home(home));
+        let backup = self.scenario.backups[&node].choose(&mut self.scenario.random).cloned();
+        let Some(backup) = backup.filter(|_| self.may_remove_disk()) else { return Ok(()) };
+        self.scenario.clients.record_rollback(node, &backup);
+        self.record_unreachable_witnesses();
         tracing::info!("RESTORE a backup of {node:?}");
         let image = self.swap_disk(node, backup).await?;
         self.removed_disks.push((node, image));
         Ok(())
+    }
+
+    /// Neither a starting home nor an operator's command waits for a witness. Both wait for a candidate.
+    fn record_unreachable_witnesses(&self) {
+        let Scenario { topology, clients, .. } = &*self.scenario;
+        let nodes = topology.list_nodes();
+        let running =
+            Vec::from_iter(nodes.iter().filter_map(|node| clients.cluster.get_node(node)));
+        let catalog = running
+            .iter()
+            .map(|node| node.catalog.get_snapshot())
+            .max_by_key(|catalog| catalog.version);
+        let pair = NodeSet::from_iter([self.home, self.candidates[0]]);
+        let outages = Outages {
+            dead_nodes: nodes.difference(&running.iter().map(|node| node.get_id()).collect()),
+            dead_links: self
+                .partition
+                .iter()
+                .flat_map(|_| list_cut_links(topology, &pair, false))
+                .collect(),
+            ..Outages::default()
+        };
+        let graph = Graph::with_outages(topology, &outages);
+        for rollback in &mut clients.history.lock().rollbacks {
+            for (&home, unreachable_nodes) in &mut rollback.unreachable_nodes {
+                let candidates =
+                    catalog.as_ref().map_or(&[][..], |catalog| catalog.get_candidates(home));
+                let mut origins = [home].into_iter().chain(candidates.iter().copied());
+                let origin = origins.find(|&node| !outages.dead_nodes.contains(node));
+                let reachable =
+                    origin.map(|origin| graph.list_reachable(origin)).unwrap_or_default();
+                unreachable_nodes.extend(
+                    nodes.difference(&reachable).iter().filter(|node| !candidates.contains(node)),
+                );
+            }
+        }
     }
 
     /// Starts `node` on a disk of another installation with a later catalog, and then on its own.

@@ -87,6 +87,16 @@ impl FragmentImage {
         parts.filter_map(|part| part.rows.get_segment_id())
     }
 
+    /// Keeps only the rows of the segments `ids`.
+    pub fn retain_segments(&mut self, ids: &[SegmentId]) {
+        self.tables.retain_mut(|(_, table)| {
+            table
+                .parts
+                .retain(|part| part.rows.get_segment_id().is_some_and(|id| ids.contains(&id)));
+            !table.parts.is_empty()
+        });
+    }
+
     pub fn list_missing_rows(&mut self) -> impl Iterator<Item = (TableId, &mut RowIdSet)> {
         self.tables.iter_mut().map(|(id, table)| (*id, &mut table.missing))
     }

@@ -112,6 +112,22 @@ impl Fragment {
         });
         Self { position: self.position, tables: tables.collect(), ..Self::default() }
     }
+
+    /// Returns the live rows that the history of `other` has deleted, all of them missing.
+    pub fn select_rows_deleted_in(&self, other: &Self) -> Self {
+        let (lineage, other_lineage) = (self.describe_lineage(), other.describe_lineage());
+        let tables = self.tables.iter().filter_map(|(&id, table)| {
+            let other_table = other.tables.get(&id).filter(|table| !table.is_dropped)?;
+            let mut missing = table.strip_rows().missing;
+            let mut unshared_ids = missing.clone();
+            unshared_ids.remove_set(&other_lineage.list_shared_ids(&lineage, id));
+            missing.remove_set(&unshared_ids);
+            missing.remove_set(&other_table.strip_rows().missing);
+            let next_row_id = missing.get_last_id()? + 1;
+            Some((id, Arc::new(Table { missing, next_row_id, ..Table::default() })))
+        });
+        Self { tables: tables.collect(), ..self.clone() }
+    }
 }
 
 #[cfg(test)]
@@ -161,6 +177,17 @@ mod tests {
         assert_eq!(compare_copies(&longer, &successor), (3, false));
         let restarted = insert_rows(&start_incarnation(&longer, 2, 0), 1);
         assert_eq!(compare_copies(&restarted, &successor), (4, false));
+    }
+
+    #[test]
+    fn only_the_deletions_of_shared_live_rows_are_lost() {
+        let common = insert_rows(&start_incarnation(&Fragment::default(), 1, 0), 3);
+        let all_ids = RowIdSet::from_span(0..u64::MAX, None);
+        let abandoned = insert_row(&insert_rows(&start_incarnation(&common, 2, 1), 3), all_ids);
+        let first_id = RowIdSet::from_span(0..(1 << ROW_COUNTER_BITS) + 1, None);
+        let successor = insert_row(&start_incarnation(&insert_rows(&common, 1), 2, 2), first_id);
+        assert_eq!(successor.select_rows_deleted_in(&abandoned).count_missing_rows(), 2);
+        assert!(successor.select_rows_deleted_in(&common).tables.is_empty());
     }
 
     #[test]

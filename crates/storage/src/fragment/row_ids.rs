@@ -121,6 +121,10 @@ impl RowIdSet {
         self.ranges.first().map(|range| range.start)
     }
 
+    pub fn get_last_id(&self) -> Option<u64> {
+        self.ranges.last().map(|range| range.end - 1)
+    }
+
     pub fn count_ids(&self) -> u64 {
         self.id_count
     }

@@ -49,7 +49,11 @@ impl LossCheck {
             (result, state.get_last_position())
         };
         // The file is removed in any case, so that it cannot accept a later loss.
-        self.is_accepted |= take_acceptance_file(context).await == Ok(true) && result.is_err();
+        if take_acceptance_file(context).await == Ok(true) {
+            self.is_accepted |= result.is_err();
+            // A checkpoint syncs the directory, so the removal is durable before any later entry.
+            copy.update_state(|state| state.log.request_checkpoint());
+        }
         let configuration = context.get_configuration();
         let loss = configuration.find_open_loss(context.node, position);
         if loss.is_none() && !self.is_accepted {

@@ -29,42 +29,56 @@ const MAX_WITNESSES_PER_CANDIDATE: usize = 2;
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A write is reported to this many witnesses, so that the failure of one does not delay it.
 const WRITE_WITNESS_COUNT: usize = 2;
-/// A write is acknowledged without a witness after this time.
+/// A write is reported to witnesses if its second candidate lags the first by this time.
+const SECOND_CANDIDATE_DELAY: Duration = Duration::from_millis(10);
+/// A write is acknowledged without a record on a third node after this time.
 const WRITE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Unless a second candidate receives the confirmed entry at `position`, has a witness record it. A
+/// Waits until a second candidate or a witness has recorded the confirmed entry at `position`. A
 /// home that reaches no witness must still take writes, so this cannot fail.
 pub(crate) async fn record_confirmed_write(
     context: &Context,
     copy: &LocalCopy,
     position: Position,
 ) {
-    let witnesses: Vec<_> = {
-        let state = copy.read_state();
-        let peers = state.get_home().peers.iter();
-        if peers.filter(|peer| peer.is_connected && !peer.is_disk_full).count() > 1 {
-            return;
-        }
-        let witnesses = list_witnesses(context, copy.home, &state.fragment.candidates);
-        witnesses
-            .iter()
-            .filter(|&node| context.is_reachable(node))
-            .take(WRITE_WITNESS_COUNT)
-            .collect()
+    // Returns false if fewer than two candidates are being sent the entry.
+    let wait_for_second_candidate = || {
+        copy.wait_until(|state| {
+            let peers = state.get_home().peers.iter();
+            let is_recorded =
+                peers.clone().filter(|peer| peer.acknowledged >= position).count() > 1;
+            let receiver_count =
+                peers.filter(|peer| peer.is_connected && !peer.is_disk_full).count();
+            (is_recorded || receiver_count < 2).then_some(is_recorded).into()
+        })
     };
     let report = async {
-        let mut witnessed_position = copy.witnessed_position.lock().await;
-        if witnesses.is_empty() || *witnessed_position >= position {
-            return;
+        let _ = timeout(SECOND_CANDIDATE_DELAY, wait_for_second_candidate()).await;
+        report_write(context, copy, position).await
+    };
+    let record = async {
+        tokio::select! {
+            biased;
+            true = wait_for_second_candidate() => {}
+            () = report => {}
         }
+    };
+    let _ = timeout(WRITE_REPORT_TIMEOUT, record).await;
+}
+
+async fn report_write(context: &Context, copy: &LocalCopy, position: Position) {
+    let witnesses = list_witnesses(context, copy.home, &copy.read_state().fragment.candidates);
+    let reachable = witnesses.iter().filter(|&node| context.is_reachable(node));
+    let witnesses: Vec<_> = reachable.take(WRITE_WITNESS_COUNT).collect();
+    let mut witnessed_position = copy.witnessed_position.lock().await;
+    if !witnesses.is_empty() && *witnessed_position < position {
         let latest = find_reportable_position(&copy.read_state()).unwrap_or(position);
         let reports: Vec<_> =
             witnesses.iter().map(|&node| Box::pin(send_report(context, node, latest))).collect();
         if select_ok(reports).await.is_ok() {
             *witnessed_position = latest;
         }
-    };
-    let _ = timeout(WRITE_REPORT_TIMEOUT, report).await;
+    }
 }
 
 /// Returns the last confirmed entry, unless the loss of one disk could still lose it.

@@ -20,6 +20,7 @@ use super::segment_files::HeldSegment;
 use super::sources::SourceSearch;
 use super::state::CopyState;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
+use crate::fragment::Fragment;
 use crate::fragment::compaction::{MergedRows, count_columns};
 use crate::fragment::entry::RowsReference;
 use crate::fragment::image::PartImage;
@@ -143,16 +144,40 @@ fn plan_fetch(
         return None;
     }
     let candidates = context.list_known_candidates(home, &state.fragment);
+    let is_urgent = table.missing.count_ids() <= MAX_URGENT_ROW_COUNT;
+    let class = if is_urgent { Class::Write } else { Class::Background };
+    Some((create_row_request(&state.fragment, table_id)?, class, candidates))
+}
+
+/// Returns the request for the first missing row of a table, if it has one.
+pub(crate) fn create_row_request(fragment: &Fragment, table_id: TableId) -> Option<RowRequest> {
+    let table = fragment.tables.get(&table_id)?;
     let row_id = table.missing.get_first_id()?;
     let (earlier, later) = table.parts.split_at(table.find_part_index(row_id));
     let gap = earlier.last().map_or(0, |stored| stored.part.next_row_id())
         ..later.first().map_or(table.next_row_id, |stored| stored.part.first_row_id);
-    let is_urgent = table.missing.count_ids() <= MAX_URGENT_ROW_COUNT;
-    let class = if is_urgent { Class::Write } else { Class::Background };
-    let seed_checksum = state.fragment.seed_checksum;
-    let incarnation_id = state.fragment.lineage.find_incarnation_id(row_id);
-    let request = RowRequest { seed_checksum, incarnation_id, table: table_id, row_id, gap };
-    Some((request, class, candidates))
+    let seed_checksum = fragment.seed_checksum;
+    let incarnation_id = fragment.lineage.find_incarnation_id(row_id);
+    Some(RowRequest { seed_checksum, incarnation_id, table: table_id, row_id, gap })
+}
+
+/// Returns the requested part, and a hold on its segment if it has one.
+pub(crate) async fn download_part(
+    context: &Context,
+    copy: &LocalCopy,
+    source: NodeId,
+    request: &RowRequest,
+    class: Class,
+) -> Result<(StoredPart, Option<HeldSegment>)> {
+    let timeout = context.get_download_timeout(source, SLICE_BYTES);
+    let message = Request::ReadRows(request.clone());
+    let image: PartImage = context.call_peer(source, copy.home, message, class, timeout).await?;
+    let held_segment = match image.rows.get_segment_id() {
+        Some(id) => Some(download_segment(context, copy, source, id).await?),
+        None => None,
+    };
+    let part = image.restore_part(&|id| copy.segments.find_segment(id))?;
+    Ok((part.map_err(|_| create_refusal("the fetched segment was discarded"))?, held_segment))
 }
 
 async fn fetch_rows(
@@ -162,18 +187,11 @@ async fn fetch_rows(
     request: &RowRequest,
     class: Class,
 ) -> Result<()> {
-    let timeout = context.get_download_timeout(source, SLICE_BYTES);
-    let message = Request::ReadRows(request.clone());
-    let image: PartImage = context.call_peer(source, copy.home, message, class, timeout).await?;
-    let held_segment = match image.rows.get_segment_id() {
-        Some(id) => Some(download_segment(context, copy, source, id).await?),
-        None => None,
-    };
-    let part = image.restore_part(&|id| copy.segments.find_segment(id))?;
+    let (part, held_segment) = download_part(context, copy, source, request, class).await?;
     copy.update_state(|state| {
         let table = state.fragment.get_table_mut(request.table);
         let previous_missing_count = table.missing.count_ids();
-        if !part.is_ok_and(|part| table.install_part(part)) {
+        if !table.install_part(part) {
             return Err(create_refusal("the fetched rows no longer fit this copy"));
         }
         state.log.add_fetched_rows(previous_missing_count - table.missing.count_ids());

@@ -58,6 +58,20 @@ pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) ->
     Ok(())
 }
 
+/// Returns the last position of the log of `home` that `disk` has or has witnessed.
+#[cfg(feature = "testing")]
+pub fn read_watermark(disk: &dyn Disk, home: NodeId) -> Result<Position> {
+    let name = get_log_name(home);
+    let segments =
+        super::segment_files::SegmentFiles::new(home, Arc::new(cutwise_disk::MemoryDisk::new()));
+    let mut state = CopyState::new(segments, Role::Replica(Default::default()));
+    replay_records(
+        &mut state,
+        decode_records(&name, &disk.read_file(&name)?.unwrap_or_default())?.0,
+    )?;
+    Ok(state.get_last_position().max(state.log.get_evidence().watermark))
+}
+
 fn list_segment_ids(records: &[Record]) -> BTreeSet<SegmentId> {
     let mut ids = BTreeSet::new();
     for record in records {

@@ -77,6 +77,11 @@ impl Transfer {
         self.manifest.as_ref().map(|(_, lineage)| &**lineage)
     }
 
+    /// Returns the fragment of the manifest, with every row missing.
+    pub fn into_manifest(self) -> Result<Fragment> {
+        decode_manifest(self.manifest.ok_or_else(|| Error::internal("a transfer has no manifest"))?)
+    }
+
     pub fn list_segment_ids(&self) -> Vec<SegmentId> {
         self.entries.iter().flat_map(|entry| entry.list_segment_ids()).collect()
     }
@@ -289,11 +294,10 @@ impl CopyState {
 
     fn restore_manifest(
         &self,
-        (manifest, lineage): (FragmentImage, Arc<Lineage>),
+        manifest: (FragmentImage, Arc<Lineage>),
         entries: &[Arc<Entry>],
     ) -> Result<Fragment> {
-        let mut fragment =
-            Fragment { lineage, ..manifest.restore_fragment(&|_| None)?.strip_rows() };
+        let mut fragment = decode_manifest(manifest)?;
         let final_position = entries
             .iter()
             .fold(fragment.position, |position, entry| entry.compute_position(position));
@@ -334,6 +338,10 @@ impl CopyState {
         self.history_bytes += count_history_bytes(&entry);
         self.history.push_back((previous_position, entry));
     }
+}
+
+fn decode_manifest((image, lineage): (FragmentImage, Arc<Lineage>)) -> Result<Fragment> {
+    Ok(Fragment { lineage, ..image.restore_fragment(&|_| None)?.strip_rows() })
 }
 
 fn count_history_bytes(entry: &Entry) -> usize {

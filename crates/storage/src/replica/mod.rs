@@ -55,14 +55,7 @@ pub(crate) async fn pull_entries(
         if position >= target {
             return Ok(());
         }
-        let request = Request::Pull { position, minimum: target };
-        let timeout = context.get_download_timeout(source, EXPECTED_TRANSFER_BYTES);
-        let transfer: Transfer =
-            context.call_peer(source, copy.home, request, Class::Write, timeout).await?;
-        for key in transfer.list_set_keys() {
-            download_set(context, copy, source, key).await?;
-        }
-        let transfer = transfer.unpack_sets(&copy.id_sets).await?;
+        let transfer = request_transfer(context, copy, source, position, target).await?;
         if let Some(lineage) = transfer.get_lineage()
             && copy.read_state().get_last_position() == position
         {
@@ -76,6 +69,24 @@ pub(crate) async fn pull_entries(
             state.apply_transfer(transfer)
         })?;
     }
+}
+
+/// Returns the unpacked transfer from `position`. Fails if `source` is behind `minimum`.
+pub(crate) async fn request_transfer(
+    context: &Context,
+    copy: &LocalCopy,
+    source: NodeId,
+    position: Position,
+    minimum: Position,
+) -> Result<Transfer> {
+    let request = Request::Pull { position, minimum };
+    let timeout = context.get_download_timeout(source, EXPECTED_TRANSFER_BYTES);
+    let transfer: Transfer =
+        context.call_peer(source, copy.home, request, Class::Write, timeout).await?;
+    for key in transfer.list_set_keys() {
+        download_set(context, copy, source, key).await?;
+    }
+    transfer.unpack_sets(&copy.id_sets).await
 }
 
 /// A home notices a restart from its direct link. This covers a restart while that link is down.
@@ -159,9 +170,17 @@ async fn release_abandoned_segments(context: &Context, copy: &LocalCopy) {
 /// because they may be what leads a home with an old disk to its current candidates.
 async fn discard_obsolete_rows(context: &Context, copy: &LocalCopy) {
     let has_former_rows = |state: &CopyState| has_former_rows(context, copy.home, state);
-    let mut backoff = Backoff::new(MAX_RETRY_DELAY);
+    let (mut backoff, mut compared_position) = (Backoff::new(MAX_RETRY_DELAY), Position::default());
     loop {
-        copy.wait_until(|state| has_former_rows(state).into()).await;
+        // A copy without rows may still have the only record of their deletion.
+        let needs_comparison = |state: &CopyState| {
+            has_former_rows(state)
+                || state.fragment.position != compared_position
+                    && is_former_candidate(context, copy.home)
+                    && !state.fragment.tables.is_empty()
+                    && state.fragment.count_missing_rows() == 0
+        };
+        copy.wait_until(|state| needs_comparison(state).into()).await;
         if compare_with_successor(context, copy).await.is_err() {
             backoff.wait_for_retry().await;
             continue;
@@ -170,6 +189,9 @@ async fn discard_obsolete_rows(context: &Context, copy: &LocalCopy) {
         let position = copy.read_state().fragment.position;
         let is_obsolete = inspect_replacements(context, copy.home, position).await.is_finished
             && compare_with_successor(context, copy).await.is_ok();
+        if is_obsolete {
+            compared_position = position;
+        }
         copy.update_state(|state| {
             if is_obsolete && state.fragment.position == position && has_former_rows(state) {
                 state.fragment = state.fragment.strip_rows();
@@ -199,8 +221,12 @@ pub(crate) async fn check_former_copy(context: &Context, copy: &LocalCopy) -> Re
     Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
 }
 
-fn has_former_rows(context: &Context, home: NodeId, state: &CopyState) -> bool {
+fn is_former_candidate(context: &Context, home: NodeId) -> bool {
     !context.get_configuration().get_candidates(home).contains(&context.node)
+}
+
+fn has_former_rows(context: &Context, home: NodeId, state: &CopyState) -> bool {
+    is_former_candidate(context, home)
         && state.fragment.tables.values().any(|table| !table.parts.is_empty())
 }
 
