@@ -172,11 +172,11 @@ fn aggregate_rows(call: &AggregateCall, fields: &[Field], mut rows: Vec<Row>) ->
     match call.function {
         AggregateFunction::Count => Value::Integer(values.len() as i64),
         _ if values.is_empty() => Value::Null,
-        AggregateFunction::Sum if call.data_type == DataType::ExactFloat => Value::ExactFloat(
-            values
-                .iter()
-                .fold(ExactFloat::ZERO, |sum, value| &sum + &value.as_float().unwrap().into()),
-        ),
+        AggregateFunction::Sum if call.data_type == DataType::ExactFloat => {
+            Value::ExactFloat(values.iter().fold(ExactFloat::NEGATIVE_ZERO, |sum, value| {
+                &sum + &value.as_float().unwrap().into()
+            }))
+        }
         AggregateFunction::Sum => {
             Value::Numeric(values.iter().fold(Numeric::from(0), |sum, value| {
                 &sum + &value
