@@ -7,7 +7,7 @@ use std::time::Duration;
 use cutwise_disk::Disk;
 use cutwise_runtime::spawn_task;
 use cutwise_transport::{ClusterIdentity, Mesh};
-use cutwise_types::{Error, NodeSet, Result, SqlState};
+use cutwise_types::{Error, NodeSet, Result, SqlState, TableSchema};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -17,10 +17,12 @@ use crate::consensus::{
 };
 use crate::file::{CatalogFile, IDENTITY_FILE, SNAPSHOT_FILE};
 use crate::flooding::Flooder;
+use crate::founding::{decide_on_founding, report_unproven_clusters};
 use crate::genesis::GENESIS_VERSION;
 use crate::history::History;
 use crate::identity::{StoredIdentity, check_owner, establish_identity};
 use crate::interruptions::InterruptionMonitor;
+use crate::lost_tables::{LOST_TABLES_FILE, restore_lost_tables};
 use crate::seed_record::{SEED_FILE, SeedRecord};
 use crate::{CatalogChange, CatalogSnapshot};
 
@@ -72,6 +74,8 @@ impl Catalog {
         let identity_file = CatalogFile::new(disk.clone(), IDENTITY_FILE, shutdown.clone());
         let consensus_file = CatalogFile::new(disk.clone(), CONSENSUS_FILE, shutdown.clone());
         let seed_file = CatalogFile::new(disk.clone(), SEED_FILE, shutdown.clone());
+        let lost_tables_file = CatalogFile::new(disk.clone(), LOST_TABLES_FILE, shutdown.clone());
+        let stored_lost_tables: Vec<_> = lost_tables_file.read_value().await?.unwrap_or_default();
         let min_terms_file = CatalogFile::new(disk, MIN_TERMS_FILE, shutdown.clone());
         let min_terms = MinTerms::load(min_terms_file).await?;
         let stored: Option<CatalogSnapshot> = snapshot_file.read_value().await?;
@@ -103,7 +107,9 @@ impl Catalog {
             stored => choose_initial_snapshot(stored, &genesis),
         };
         let history = Arc::new(History::new(mesh, genesis, initial, is_established, seed_record));
+        history.lost_tables.send_replace(stored_lost_tables.clone());
         spawn_task(&shutdown, log_missing_catalog(history.clone()));
+        spawn_task(&shutdown, report_unproven_clusters(history.clone()));
         let (synchronized_sender, is_synchronized) = watch::channel(false);
         let client = Arc::new(ConsensusClient::new(history.clone(), seed));
         let interruptions = Arc::new(InterruptionMonitor::new(history.clone()));
@@ -121,6 +127,8 @@ impl Catalog {
         let writer = CatalogWriter {
             snapshot_file,
             identity_file,
+            lost_tables_file,
+            stored_lost_tables,
             authority_fingerprint,
             node_name,
             stored_identity,
@@ -129,11 +137,14 @@ impl Catalog {
         spawn_task(&shutdown, writer.run(history.clone()));
         let handle = catalog.clone();
         let consensus = async move {
-            handle.wait_for_neighbours().await;
+            if !decide_on_founding(&history).await {
+                handle.wait_for_neighbours().await;
+            }
             tokio::join!(
                 biased;
                 run_consensus(history.clone(), handle.client.clone(), consensus_file, min_terms),
-                establish_identity(history, handle.client),
+                establish_identity(history.clone(), handle.client.clone()),
+                restore_lost_tables(&handle, &history),
             );
         };
         spawn_task(&shutdown, consensus);
@@ -161,7 +172,7 @@ impl Catalog {
 
     /// Lets restarted voters recover without `nodes` if the remaining ones are a bare majority. The
     /// caller vouches that none of those has an old disk. Fails with 57P03 without such a majority,
-    /// and unless `is_forced` with 2BP01 if one of them has an empty disk.
+    /// and unless `is_forced` with 2BP01 if the absent voters and those with empty disks are a majority.
     pub async fn declare_voters_lost(&self, nodes: &NodeSet, is_forced: bool) -> Result<()> {
         self.client.declare_voters_lost(nodes, is_forced).await
     }
@@ -171,6 +182,11 @@ impl Catalog {
     pub async fn wait_until_synchronized(&self) {
         self.history.wait_until_established().await;
         self.wait_for_neighbours().await;
+    }
+
+    /// Waits until the catalog has each table that this node knew before a recovery discarded it.
+    pub async fn wait_for_restored_tables(&self) {
+        let _ = self.history.lost_tables.subscribe().wait_for(Vec::is_empty).await;
     }
 
     /// Completes if the cluster's catalog would misread the seeded rows. The node then never serves.
@@ -195,7 +211,7 @@ impl Catalog {
         is_relevant: impl Fn(&CatalogSnapshot, &CatalogSnapshot) -> bool,
     ) {
         let ids = self.get_snapshot().list_delegated_changes(is_relevant);
-        if !ids.is_empty() && self.interruptions.reaches_majority() {
+        if !ids.is_empty() && self.history.reaches_majority() {
             let end = self.history.wait_for_snapshot(|snapshot| {
                 ids.iter().all(|id| !snapshot.prepared_transactions.contains_key(id))
             });
@@ -308,7 +324,7 @@ async fn log_missing_catalog(history: Arc<History>) {
         ),
         _ => tracing::warn!(
             "this node accepts no client until it reaches its cluster, or a majority of the \
-             catalog voters of a new cluster has started"
+             catalog voters of a new cluster has started with the same topology.json and schema.sql"
         ),
     }
 }
@@ -334,6 +350,8 @@ fn choose_initial_snapshot(
 struct CatalogWriter {
     snapshot_file: CatalogFile,
     identity_file: CatalogFile,
+    lost_tables_file: CatalogFile,
+    stored_lost_tables: Vec<Arc<TableSchema>>,
     authority_fingerprint: u64,
     node_name: String,
     stored_identity: Option<StoredIdentity>,
@@ -345,10 +363,12 @@ impl CatalogWriter {
         history.wait_until_established().await;
         let (mut snapshots, mut identities) =
             (history.watch_snapshot(), history.mesh.watch_identity());
+        let mut lost_tables = history.lost_tables.subscribe();
         loop {
             let snapshot = snapshots.borrow_and_update().clone();
             let identity = *identities.borrow_and_update();
-            if let Err(error) = self.write_files(&snapshot, identity).await {
+            let tables = lost_tables.borrow_and_update().clone();
+            if let Err(error) = self.write_files(&snapshot, identity, tables).await {
                 tracing::warn!(%error, "cannot store the catalog");
                 sleep(STORE_RETRY_DELAY).await;
                 continue;
@@ -357,6 +377,7 @@ impl CatalogWriter {
                 biased;
                 _ = snapshots.changed() => {}
                 _ = identities.changed() => {}
+                _ = lost_tables.changed() => {}
             }
         }
     }
@@ -365,7 +386,12 @@ impl CatalogWriter {
         &mut self,
         snapshot: &CatalogSnapshot,
         identity: ClusterIdentity,
+        lost_tables: Vec<Arc<TableSchema>>,
     ) -> Result<()> {
+        if lost_tables != self.stored_lost_tables {
+            self.lost_tables_file.write_value(|| &lost_tables).await?;
+            self.stored_lost_tables = lost_tables;
+        }
         let is_snapshot_new = snapshot.version > *self.stored_version.borrow();
         let current = StoredIdentity {
             authority_fingerprint: self.authority_fingerprint,

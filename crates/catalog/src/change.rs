@@ -158,7 +158,11 @@ impl CatalogSnapshot {
     pub fn apply_change(&self, change: &CatalogChange) -> Result<Self> {
         let mut next = self.preview_change(change)?;
         next.check_prepared_transactions()?;
-        next.version += u64::from(next != *self);
+        // A voter that has replayed an earlier release's log has the node as unstarted already,
+        // unlike the stored snapshots of the same version.
+        let is_repair =
+            matches!(change, CatalogChange::Recovery { change: RecoveryChange::MarkUnstarted, .. });
+        next.version += u64::from(is_repair || next != *self);
         Ok(next)
     }
 

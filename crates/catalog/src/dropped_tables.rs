@@ -14,7 +14,23 @@ use crate::CatalogSnapshot;
 /// Leaves room for the suffix within the 63 bytes of an identifier.
 const MAX_NAME_PREFIX_BYTES: usize = 40;
 
+/// Returns `NAME_{suffix}_ID`.
+pub(crate) fn append_name_suffix(table: &TableSchema, suffix: &str) -> String {
+    let mut prefix = table.name.clone();
+    while prefix.len() > MAX_NAME_PREFIX_BYTES {
+        prefix.pop();
+    }
+    format!("{prefix}_{suffix}_{}", table.id.0)
+}
+
 impl CatalogSnapshot {
+    pub(crate) fn choose_free_name(&self, mut name: String) -> String {
+        while self.has_relation(&name) {
+            name.push('_');
+        }
+        name
+    }
+
     /// Returns the tables that the transaction `transaction_id` dropped and that still have homes.
     pub fn list_dropped_tables(&self, transaction_id: u64) -> Vec<&Arc<TableSchema>> {
         let tables = self.tables.values();
@@ -36,16 +52,11 @@ impl CatalogSnapshot {
 
     /// Puts `table` back under a new name, after the transaction `transaction_id` has removed it.
     pub(crate) fn keep_dropped_table(&mut self, table: &TableSchema, transaction_id: u64) {
-        let mut name = table.name.clone();
-        if self.dropped_tables.insert(table.id, transaction_id).is_none() {
-            while name.len() > MAX_NAME_PREFIX_BYTES {
-                name.pop();
-            }
-            name = format!("{name}_dropped_{}", table.id.0);
-        }
-        while self.has_relation(&name) {
-            name.push('_');
-        }
+        let name = match self.dropped_tables.insert(table.id, transaction_id) {
+            None => append_name_suffix(table, "dropped"),
+            Some(_) => table.name.clone(),
+        };
+        let name = self.choose_free_name(name);
         let kept_table = TableSchema {
             name: name.clone(),
             pinned_nodes: Some(self.list_homes(table)),

@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 
 pub(crate) const SNAPSHOT_FILE: &str = "catalog";
 pub(crate) const IDENTITY_FILE: &str = "catalog-identity";

@@ -84,8 +84,9 @@ impl Flooder {
             self.announced_versions.values().all(|&version| version <= snapshot.version);
         // A node whose files disagree with every neighbour's would misread table identifiers.
         let conflict_count = self.conflicting_neighbours.len();
-        let is_misconfigured =
-            conflict_count > 0 && conflict_count >= self.announced_versions.len();
+        let is_misconfigured = !self.history.is_established()
+            && conflict_count > 0
+            && conflict_count >= self.announced_versions.len();
         let has_catalog = snapshot.version >= GENESIS_VERSION;
         (has_catalog && is_current && !is_misconfigured).then_some(
             match self.announced_versions.len() {
@@ -169,6 +170,15 @@ impl Flooder {
                     self.history.announce_to_neighbour(source);
                 }
             }
+            Update::UnprovenCluster => self.history.delay_founding(),
+            // A probe delivers it as this node's own message, and its caller need not be a known node.
+            Update::Snapshot(snapshot)
+                if source == self.history.mesh.get_node()
+                    && self.history.is_established()
+                    && !snapshot.can_follow(&self.history.get_snapshot()) =>
+            {
+                tracing::warn!("ignoring a probe's catalog, which does not continue this node's");
+            }
             Update::Snapshot(snapshot) => {
                 self.history.install_snapshot(&snapshot);
                 self.has_received_snapshot = true;
@@ -199,7 +209,12 @@ impl Flooder {
         } else if position != snapshot.get_position() {
             self.conflicting_neighbours.insert(source);
             let neighbour = snapshot.topology.get_name(source);
-            tracing::error!(neighbour, "the neighbour has another initial topology or schema");
+            tracing::error!(
+                neighbour,
+                "the neighbour has another initial topology or schema, which can keep \
+                 the cluster from starting; give all nodes the same topology.json and schema.sql, and \
+                 restart those whose files changed"
+            );
             match (self.history.is_established(), is_established) {
                 (true, false) => self.history.announce_to_neighbour(source),
                 (false, true) if !self.has_received_snapshot && self.fetch.is_none() => {

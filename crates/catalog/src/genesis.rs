@@ -90,6 +90,13 @@ impl CatalogSnapshot {
             && list_tables(self) == list_tables(other)
     }
 
+    /// Whether changes can have led from `earlier` to this snapshot.
+    pub(crate) fn can_follow(&self, earlier: &Self) -> bool {
+        let keeps_name = |node| self.topology.get_name(node) == earlier.topology.get_name(node);
+        self.genesis_fingerprint == earlier.genesis_fingerprint
+            && earlier.topology.list_nodes().iter().all(keeps_name)
+    }
+
     /// Takes addresses, rates and latencies from the configuration, unless the topology has been
     /// changed on the running cluster.
     pub(crate) fn apply_configuration(&mut self, genesis: &Self) {

@@ -7,10 +7,11 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use cutwise_runtime::encode_message;
 use cutwise_transport::{Class, ClusterIdentity, Mesh, Service, TopologyUpdate};
-use cutwise_types::{Error, NodeId, NodeSet};
+use cutwise_types::{Error, NodeId, NodeSet, TableSchema};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::transfer::MAX_CONTROL_MESSAGE_BYTES;
 use crate::{CatalogChange, CatalogSnapshot, SeedRecord};
@@ -45,12 +46,18 @@ pub(crate) enum Update {
     /// Replaces a large update. The sender has this version, and a neighbour that lacks it fetches
     /// the update by a call with its own [`Position`].
     Offer(u64),
+    /// Is sent to the voters of a new cluster by a node whose neighbour belongs to an existing one.
+    UnprovenCluster,
 }
 
 pub(crate) struct History {
     pub mesh: Mesh,
     /// Whether this node runs Raft.
     pub is_voting: AtomicBool,
+    /// The last time at which this node had a reason not to found a cluster.
+    pub founding_delay_start: Mutex<Instant>,
+    /// The tables of this node's earlier snapshots that a recovery has discarded.
+    pub lost_tables: watch::Sender<Vec<Arc<TableSchema>>>,
     genesis: CatalogSnapshot,
     snapshot: watch::Sender<Arc<CatalogSnapshot>>,
     /// Invariant: the last change produced `snapshot`, which changes only under this lock.
@@ -74,6 +81,8 @@ impl History {
         let history = Self {
             mesh,
             is_voting: AtomicBool::new(false),
+            founding_delay_start: Mutex::new(Instant::now()),
+            lost_tables: watch::Sender::default(),
             snapshot: watch::Sender::new(Arc::new(genesis.clone())),
             genesis,
             recent_changes: Mutex::default(),
@@ -113,6 +122,14 @@ impl History {
 
     pub fn list_reachable_voters(&self) -> NodeSet {
         self.get_snapshot().voters.intersection(self.mesh.get_link_state().get_reachable_nodes())
+    }
+
+    pub fn reaches_majority(&self) -> bool {
+        2 * self.list_reachable_voters().len() > self.get_snapshot().voters.len()
+    }
+
+    pub fn delay_founding(&self) {
+        *self.founding_delay_start.lock() = Instant::now();
     }
 
     pub fn watch_snapshot(&self) -> watch::Receiver<Arc<CatalogSnapshot>> {
@@ -169,6 +186,10 @@ impl History {
             {
                 self.seed_error.send_replace(Some(error));
                 return;
+            }
+            if self.is_established() {
+                self.lost_tables
+                    .send_modify(|tables| tables.extend(snapshot.list_lost_tables(&current)));
             }
             recent_changes.clear();
             self.publish_snapshot(snapshot.clone());

@@ -50,21 +50,21 @@ impl InterruptionMonitor {
         // After a pause, the caller may run before the monitor's task.
         let Some(deadline) = self.record_tick() else { return };
         // After a pause, links count as connected until their closure is read, so a refresh may fail.
-        while !(self.reaches_majority()
+        while !(self.history.reaches_majority()
             && matches!(timeout(REFRESH_TIMEOUT, catalog.refresh()).await, Ok(Ok(_))))
             && Instant::now() < deadline
         {
             sleep(RETRY_INTERVAL).await;
         }
         // Voters without a leader commit nothing, so they need not delay later callers.
-        if self.reaches_majority() {
+        if self.history.reaches_majority() {
             self.state.lock().reconnection_deadline.take_if(|current| *current == deadline);
         }
     }
 
     /// Waits no longer than the links may take to connect. The flood has arrived by then.
     pub async fn refresh_catalog_after_pause(&self, catalog: &Catalog) {
-        if self.state.lock().last_tick.get_elapsed_time() >= MIN_PAUSE_DURATION {
+        if self.state.lock().last_tick.get_max_elapsed_time() >= MIN_PAUSE_DURATION {
             self.record_tick();
         }
         let deadline = self.state.lock().pause_deadline.filter(|&time| time > Instant::now());
@@ -74,19 +74,15 @@ impl InterruptionMonitor {
     }
 
     fn record_tick(&self) -> Option<Instant> {
-        let is_cut_off = !self.reaches_majority();
+        let is_cut_off = !self.history.reaches_majority();
         let mut state = self.state.lock();
         let last_tick = std::mem::replace(&mut state.last_tick, Stopwatch::start());
-        if last_tick.get_elapsed_time() >= MIN_PAUSE_DURATION {
+        if last_tick.get_max_elapsed_time() >= MIN_PAUSE_DURATION {
             state.reconnection_deadline = Some(Instant::now() + RECONNECTION_TIMEOUT);
             state.pause_deadline = state.reconnection_deadline;
         } else if is_cut_off {
             state.reconnection_deadline.get_or_insert_with(Instant::now);
         }
         state.reconnection_deadline
-    }
-
-    pub fn reaches_majority(&self) -> bool {
-        2 * self.history.list_reachable_voters().len() > self.history.get_snapshot().voters.len()
     }
 }

@@ -26,7 +26,7 @@ pub struct RecoveryState {
     pub possible_losses: BTreeMap<NodeId, PossibleLoss>,
     /// The tables that keep diverged rows, each with the home that wrote them.
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
-    diverged_tables: BTreeMap<TableId, NodeId>,
+    pub(crate) diverged_tables: BTreeMap<TableId, NodeId>,
     /// The ids that lost catalog changes may have assigned.
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
     pub(crate) skipped_table_ids: Vec<Range<TableId>>,
@@ -93,6 +93,13 @@ pub enum RecoveryChange {
     CreateDivergedTable(TableSchema),
     /// The node has seen that the fragments of these homes are readable.
     AddInitializedHomes(NodeSet),
+    /// Adds a table that a recovery discarded and that the node's disk has kept. Applies once.
+    RestoreTable(Arc<TableSchema>),
+    /// Makes queries leave out a joining node that has never been readable. Catalogs before format
+    /// version 3 did not record that.
+    MarkUnstarted,
+    /// Appends dropped columns to each table until it has the given number of columns.
+    ReserveColumns(BTreeMap<TableId, usize>),
 }
 
 impl RecoveryChange {
@@ -144,6 +151,13 @@ impl CatalogSnapshot {
     pub fn list_diverged_tables(&self, home: NodeId) -> Vec<&str> {
         let entries = self.recovery.diverged_tables.iter().filter(|(_, writer)| **writer == home);
         entries.filter_map(|(&id, _)| Some(self.get_table_by_id(id)?.name.as_str())).collect()
+    }
+
+    /// Whether `node` is joining, and is not known to have been readable.
+    pub fn may_be_unstarted(&self, node: NodeId) -> bool {
+        self.topology.contains(node)
+            && self.is_joining(node)
+            && !self.recovery.initialized_homes.contains(node)
     }
 
     pub fn get_handover_version(&self, home: NodeId) -> Option<u64> {
@@ -213,6 +227,11 @@ impl CatalogSnapshot {
             RecoveryChange::AddInitializedHomes(ref homes) => {
                 self.recovery.initialized_homes.extend(homes.iter())
             }
+            RecoveryChange::RestoreTable(ref table) => self.restore_table(node, table),
+            RecoveryChange::MarkUnstarted if self.may_be_unstarted(node) => {
+                self.unstarted_nodes.insert(node);
+            }
+            RecoveryChange::ReserveColumns(ref counts) => self.reserve_columns(counts),
             RecoveryChange::AcknowledgeLoss => {
                 self.recovery
                     .possible_losses

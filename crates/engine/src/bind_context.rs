@@ -107,6 +107,9 @@ impl BindContext for SessionContext {
         {
             node.check_membership()?;
             node.check_started(&self.catalog)?;
+            if !self.is_catalog_current {
+                node.check_not_leaving(&self.catalog)?;
+            }
         }
         Ok(match schema {
             None => {

@@ -42,6 +42,7 @@ async fn import_saved_copies(node: &Node) -> Result<()> {
 }
 
 async fn import_copy(node: &Node, copy: DivergedCopy) -> Result<()> {
+    node.catalog.wait_for_restored_tables().await;
     let rows = node.store.read_diverged_copy(copy).await?;
     for (&id, snapshot) in &rows.tables {
         // Otherwise a `DROP` has removed the rows.

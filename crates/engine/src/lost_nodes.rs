@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::catalog_barrier::run_catalog_barrier;
-use crate::membership::plan_lost_joining_nodes;
+use crate::membership::{check_not_running, plan_lost_joining_nodes};
 use crate::{Node, Session, StatementResult, TransactionStatus};
 
 const SEAL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -37,7 +37,8 @@ impl Session {
     ) -> Result<StatementResult> {
         self.check_no_transaction()?;
         let node = &self.node.clone();
-        let nodes = find_unreachable_nodes(node, names)?;
+        let nodes = find_nodes(node, names)?;
+        check_not_running(node, &nodes).await?;
         node.catalog.declare_voters_lost(&nodes, is_forced).await?;
         let catalog = node.catalog.refresh().await?;
         let reachable_nodes = node.mesh.get_link_state().get_reachable_nodes().clone();
@@ -154,17 +155,6 @@ pub(crate) fn find_nodes(node: &Node, names: &str) -> Result<NodeSet> {
         })
     };
     names.split(',').map(str::trim).map(find_node).collect()
-}
-
-fn find_unreachable_nodes(node: &Node, names: &str) -> Result<NodeSet> {
-    let nodes = find_nodes(node, names)?;
-    let Some(running) = nodes.iter().find(|&id| node.mesh.is_reachable(id)) else {
-        return Ok(nodes);
-    };
-    let topology = node.mesh.get_topology();
-    let message =
-        format!("node {} is running, so it cannot be declared lost", topology.get_name(running));
-    Err(Error::new(SqlState::INVALID_PARAMETER, message))
 }
 
 /// Whether one of `nodes` is a current or former candidate of `home`, or could have been one.

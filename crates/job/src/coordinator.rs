@@ -134,7 +134,7 @@ pub(crate) async fn run_job(
             }
             event = root_events.recv() => match event.ok_or(Failure::DISCONNECTED)? {
                 RootEvent::Pinned { report, logical_time } => {
-                    job.validate_pins(&header, &report, stopwatch.get_elapsed_time())?;
+                    job.validate_pins(&header, &report, stopwatch.get_max_elapsed_time())?;
                     job.validate_catalog(node, report.catalog_version).await?;
                     (output.replica_reads, is_pinned) = (report.replica_reads, true);
                     output.row_summaries = report.row_summaries;

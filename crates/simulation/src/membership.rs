@@ -63,6 +63,10 @@ impl Clients {
             TopologyChange::RemoveNode { node, is_forced: true } => {
                 self.history.lock().discard_times.entry(node).or_insert(start_time);
                 statement.push_str(" FORCE");
+                if self.cluster.get_node(node).is_none() {
+                    self.declare_nodes_lost(coordinator, catalog.topology.get_name(node), true)
+                        .await;
+                }
             }
             TopologyChange::AddNode { .. } => self.history.lock().has_added_node = true,
             _ => {}

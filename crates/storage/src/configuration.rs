@@ -37,6 +37,8 @@ pub struct StoreConfiguration {
     pub lost_nodes: NodeSet,
     /// The nodes that the next change of the topology may remove.
     pub leaving_nodes: NodeSet,
+    /// The added nodes that some coordinator may still leave out. No query reads their seeded rows.
+    pub joining_nodes: NodeSet,
     /// The homes that an operator has forced to continue although they may lack acknowledged writes.
     pub possible_losses: BTreeMap<NodeId, PossibleLoss>,
     /// A table below this identifier that is not in `tables` was dropped.

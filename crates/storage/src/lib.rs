@@ -23,6 +23,7 @@ mod seeder;
 mod space;
 mod status;
 mod store;
+mod succession;
 mod survey;
 mod survivors;
 mod write;

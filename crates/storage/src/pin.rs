@@ -16,6 +16,7 @@ use crate::fragment::Fragment;
 use crate::local::LocalCopy;
 use crate::local::fences::FenceId;
 use crate::protocol::Request;
+use crate::recovery_hint::describe_joining_home;
 
 /// A candidate lets a query read an entry only this long after it arrived. So a home may leave a
 /// younger unconfirmed entry out of a pin, without asking whether a query has read it elsewhere.
@@ -71,7 +72,12 @@ impl Pin {
         let create_entry = |&id: &TableId| {
             Ok((id, create_snapshot(&fence.context, fence.copy.home, fragment, id)?))
         };
-        let snapshots = tables.iter().map(create_entry).collect::<Result<_>>()?;
+        let snapshots = tables.iter().map(create_entry).collect::<Result<BTreeMap<_, _>>>()?;
+        if fence.context.get_configuration().joining_nodes.contains(fence.copy.home)
+            && snapshots.values().any(|snapshot| snapshot.count_live_rows() > 0)
+        {
+            return Err(create_refusal(describe_joining_home(&fence.context, fence.copy.home)));
+        }
         Ok(Self { snapshots, position: fragment.position, time_since_home_contact: None, fence })
     }
 }

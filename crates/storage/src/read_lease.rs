@@ -42,7 +42,7 @@ fn get_lease_age(configuration: &StoreConfiguration, state: &CopyState) -> Durat
     };
     let leases =
         granted_lease.iter().chain(configuration.quorum_read.as_ref().map(|read| &read.stopwatch));
-    leases.map(Stopwatch::get_elapsed_time).min().unwrap_or(Duration::MAX)
+    leases.map(Stopwatch::get_max_elapsed_time).min().unwrap_or(Duration::MAX)
 }
 
 pub(crate) async fn renew_read_leases(context: &Context, copy: &LocalCopy) {

@@ -1,15 +1,31 @@
 //! Names the command that ends a refusal which no node can end by itself.
 
-use cutwise_types::NodeSet;
+use cutwise_types::{NodeId, NodeSet};
 
 use crate::context::Context;
 
 const MAX_NAMED_NODE_COUNT: usize = 16;
 
-/// Returns a clause to append to a refusal of the fragments of `homes`. It is empty if they and
-/// the nodes around them are reachable. It names lost nodes too, because the command checks their
-/// fragments again.
+pub(crate) fn describe_joining_home(context: &Context, home: NodeId) -> String {
+    format!(
+        "the seeded rows of new node {} are readable once every other node has learned of it, or is \
+         declared lost",
+        context.format_names([home])
+    )
+}
+
+/// Returns the clauses to append to a refusal of the fragments of `homes`.
 pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String {
+    let command_hint = format_command_hint(context, homes);
+    match homes.intersection(&context.get_configuration().joining_nodes).first() {
+        Some(home) => format!("; {}{command_hint}", describe_joining_home(context, home)),
+        None => command_hint,
+    }
+}
+
+/// Is empty if `homes` and the nodes around them are reachable. It names lost nodes too, because the
+/// command checks their fragments again.
+fn format_command_hint(context: &Context, homes: &NodeSet) -> String {
     let (configuration, topology) = (context.get_configuration(), context.mesh.get_topology());
     let unreachable_nodes =
         topology.list_nodes().difference(context.mesh.get_link_state().get_reachable_nodes());

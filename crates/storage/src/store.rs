@@ -34,6 +34,7 @@ use crate::read_lease::compute_revocation_delay;
 use crate::recovery_hint::format_recovery_hint;
 use crate::seal::record_seals;
 use crate::space::{check_own_space, manage_space};
+use crate::succession::StoredIncarnations;
 use crate::{
     BulkLoad, CopyStatus, HandoverStatus, LossRisk, Pin, Position, StagedDeletion, StagedRows,
     StoreConfiguration, SurvivingCopies, WriteGuard, home, replica, survey, survivors,
@@ -46,9 +47,9 @@ pub struct Store {
     shared: Arc<SharedStore>,
 }
 
-struct SharedStore {
-    context: Arc<Context>,
-    copies: Mutex<BTreeMap<NodeId, Arc<LocalCopy>>>,
+pub(crate) struct SharedStore {
+    pub context: Arc<Context>,
+    pub copies: Mutex<BTreeMap<NodeId, Arc<LocalCopy>>>,
     write_lock: Arc<tokio::sync::Mutex<()>>,
     is_readable: watch::Sender<bool>,
     /// Whether the process started without a log of its own fragment.
@@ -80,6 +81,8 @@ impl Store {
             store.shared.copies.lock().insert(home, store.start_copy(home, state));
         }
         store.set_configuration(configuration);
+        let incarnations = StoredIncarnations(Arc::downgrade(&store.shared));
+        context.mesh.set_incarnation_source(Box::new(incarnations));
         context.spawn_task(store.clone().serve_requests());
         context.spawn_task(store.clone().watch_links());
         context.spawn_task(manage_space(store.clone()));

@@ -1,5 +1,5 @@
 //! Establishes sessions. The end with the lower index dials. Both ends send a greeting, then a report of
-//! their process, and then whether the other's process has been replaced.
+//! their process and of the voters that they reach, and then whether the other's process has been replaced.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -11,7 +11,7 @@ use cutwise_types::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::identity::merge_identity;
+use crate::cluster_evidence::VoterReport;
 use crate::mesh::Shared;
 use crate::process_registry::ProcessReport;
 use crate::topology_probe::{PROBE_MAGIC, answer_probe};
@@ -173,34 +173,37 @@ async fn read_greeting(
         ));
     }
     let observed_sequence = stream.read_u64_le().await?;
-    merge_identity(&shared.identity, ClusterIdentity::read_from(stream).await?)
-        .or_else(|error| refuse_peer(error.message))?;
+    let identity = ClusterIdentity::read_from(stream).await?;
     let (remote_port, local_port) = (stream.read_u16_le().await?, stream.read_u16_le().await?);
     let is_proxied = [local_port, remote_port] != stream.get_ports();
-    compare_processes(shared, &mut connection, greeting_uptime).await?;
+    compare_processes(shared, &mut connection, identity, greeting_uptime).await?;
     Ok(EstablishedConnection { connection, observed_sequence, is_proxied })
 }
 
-/// Fails if either end is a process that a later one has replaced. The peer's report follows this
-/// node's greeting, so `greeting_uptime` bounds its age.
+/// Fails if this node cannot share the peer's `identity`, or if either end is a process that a later
+/// one has replaced. The peer's report follows this node's greeting, so `greeting_uptime` bounds its age.
 async fn compare_processes(
     shared: &Arc<Shared>,
     connection: &mut Connection,
+    identity: ClusterIdentity,
     greeting_uptime: Duration,
 ) -> io::Result<()> {
     let (processes, stream) = (&shared.processes, &mut connection.stream);
-    stream.write_all(&processes.create_report().to_bytes()).await?;
+    let (mesh, own_report) = (Mesh { shared: shared.clone() }, processes.create_report());
+    stream
+        .write_all(&[own_report.to_bytes(), mesh.create_voter_report().to_bytes()].concat())
+        .await?;
     stream.flush().await?;
     let report = ProcessReport::read_from(stream).await?;
-    let is_peer_replaced = processes.is_replaced(connection.peer, report);
-    stream.write_u8(is_peer_replaced.into()).await?;
+    mesh.merge_peer_identity(connection.peer, identity, VoterReport::read_from(stream).await?)
+        .or_else(|error| refuse_peer(error.message))?;
+    let refusal = processes.find_refusal(connection.peer, report);
+    stream.write_u8(refusal.unwrap_or_default()).await?;
     stream.flush().await?;
-    if stream.read_u8().await? != 0 {
-        Mesh { shared: shared.clone() }.mark_replaced();
-    }
+    mesh.handle_process_reply(own_report, stream.read_u8().await?);
     check_own_process(shared)?;
     // The later process may have completed its handshake meanwhile.
-    if is_peer_replaced || processes.is_replaced(connection.peer, report) {
+    if refusal.or_else(|| processes.find_refusal(connection.peer, report)).is_some() {
         return refuse_peer(
             "the peer is an earlier process of a node that has been replaced; stop it".to_owned(),
         );

@@ -31,7 +31,7 @@ impl FromStr for ClusterId {
 /// What a node knows of the identifier of its cluster. A known identifier never changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClusterIdentity {
-    /// The data directory is new. The node adopts the first confirmed identifier of a neighbour.
+    /// The data directory is new. The node adopts a confirmed identifier that half of the voters have.
     #[default]
     Unknown,
     /// Derived from a data directory that has no identifier, and may be of another installation.
@@ -96,26 +96,24 @@ impl fmt::Display for ClusterIdentity {
     }
 }
 
-pub(crate) fn merge_identity(
-    identity: &watch::Sender<ClusterIdentity>,
-    other: ClusterIdentity,
-) -> Result<()> {
-    let mut result = Ok(());
-    identity.send_if_modified(|own| match own.merge_with(other) {
-        Some(merged) => std::mem::replace(own, merged) != merged,
-        None => {
-            let message = format!(
-                "the peer's data directory belongs to {other}, and this node's to {own}; \
-                 replace the data directory that is from another installation"
-            );
-            result = Err(Error::new(SqlState::CONFIGURATION_ERROR, message));
-            false
-        }
-    });
-    result
-}
-
 impl Mesh {
+    pub(crate) fn merge_identity(&self, other: ClusterIdentity) -> Result<()> {
+        let mut result = Ok(());
+        let is_adopted = self.shared.identity.send_if_modified(|own| match own.merge_with(other) {
+            Some(merged) => std::mem::replace(own, merged) != merged,
+            None => {
+                let message = format!(
+                    "the peer's data directory belongs to {other}, and this node's to {own}; \
+                     replace the data directory that is from another installation"
+                );
+                result = Err(Error::new(SqlState::CONFIGURATION_ERROR, message));
+                false
+            }
+        });
+        self.shared.cluster_evidence.lock().is_id_proven |= is_adopted;
+        result
+    }
+
     pub fn get_identity(&self) -> ClusterIdentity {
         *self.shared.identity.borrow()
     }
@@ -127,7 +125,7 @@ impl Mesh {
     /// Adopts `identity` from `source`. If it is of another cluster, closes the session with
     /// `source` and returns false. The next handshake then reports the cause.
     pub fn accept_identity(&self, source: NodeId, identity: ClusterIdentity) -> bool {
-        let is_accepted = merge_identity(&self.shared.identity, identity).is_ok();
+        let is_accepted = self.merge_identity(identity).is_ok();
         if !is_accepted && self.is_neighbour_up(source) {
             self.update_router(|router, now| {
                 router.close_session(source, "the peer belongs to another cluster", now)

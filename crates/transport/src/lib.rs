@@ -5,6 +5,7 @@
 //! most once and nothing is retransmitted; [`MeshEvent`] reports every possible loss.
 
 mod acknowledgements;
+mod cluster_evidence;
 mod connector;
 pub mod credentials;
 mod delivery;
@@ -49,6 +50,7 @@ pub use mesh::{Mesh, MeshConfig};
 pub use message::{
     Class, FIRST_BACKGROUND_FLOW, MAX_MESSAGE_BYTES, Message, ReplyAddress, Service,
 };
+pub use process_registry::{IncarnationId, IncarnationSource};
 pub use router::MIN_DETOUR_BACKLOG_BYTES;
 pub use scheduler::MAX_QUEUED_BYTES;
 pub use socket::bind_listener;

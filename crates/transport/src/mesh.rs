@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::cluster_evidence::{ClusterEvidence, record_first_majority};
 use crate::delivery::PendingCall;
 use crate::driver::Driver;
 use crate::frame::Envelope;
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub node: NodeId,
     pub connector: Arc<dyn Connector>,
     pub identity: watch::Sender<ClusterIdentity>,
+    pub cluster_evidence: Mutex<ClusterEvidence>,
     /// The last logged reason for refusing each caller, until it is accepted.
     pub logged_refusals: Mutex<BTreeMap<NodeId, String>>,
     pub router: Mutex<Router>,
@@ -96,6 +98,7 @@ impl Mesh {
         let shared = Arc::new(Shared {
             node: config.node,
             identity: watch::Sender::new(config.identity),
+            cluster_evidence: Mutex::default(),
             logged_refusals: Mutex::default(),
             link_state: router.database.watch_state(),
             router: Mutex::new(router),
@@ -110,6 +113,7 @@ impl Mesh {
         cutwise_runtime::spawn_task(&shutdown, Driver::new(shared.clone()).run());
         let mesh = Self { shared };
         cutwise_runtime::spawn_task(&shutdown, probe_down_links(mesh.clone()));
+        cutwise_runtime::spawn_task(&shutdown, record_first_majority(mesh.clone()));
         mesh
     }
 

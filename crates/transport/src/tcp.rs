@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use cutwise_runtime::run_blocking;
 use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use rustls::client::verify_server_name;
@@ -30,11 +31,41 @@ const MAX_CONCURRENT_HANDSHAKES: usize = 128;
 /// A caller whose name is not in this node's topology. It may be in a newer one.
 const UNKNOWN_NODE: NodeId = NodeId(u16::MAX);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 type TopologyWatch = watch::Receiver<Option<Arc<Topology>>>;
 
+struct LinkTls {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl LinkTls {
+    fn new(credentials: &NodeCredentials) -> Result<Self> {
+        Ok(Self {
+            connector: credentials.build_link_client_config()?.into(),
+            acceptor: credentials.build_link_server_config()?.into(),
+        })
+    }
+}
+
+/// Uses the replacement of a revoked key without a restart, so that neighbours may restart first.
+async fn reload_key(mut credentials: NodeCredentials, tls: watch::Sender<LinkTls>) {
+    while timeout(KEY_POLL_INTERVAL, tls.closed()).await.is_err() {
+        let current = credentials.clone();
+        // The key does not match the certificate while only one of them has been copied.
+        if let Some(next) = run_blocking(move || current.load_new_key()).await
+            && let Ok(next_tls) = LinkTls::new(&next)
+        {
+            tracing::info!("links now use this node's new key, and clients get it after a restart");
+            tls.send_replace(next_tls);
+            credentials = next;
+        }
+    }
+}
+
 pub struct TcpConnector {
-    tls: TlsConnector,
+    tls: watch::Receiver<LinkTls>,
     local_address: SocketAddr,
     topology: watch::Sender<Option<Arc<Topology>>>,
     accepted: AcceptQueue,
@@ -56,10 +87,12 @@ impl TcpConnector {
         let local_address = listener.local_addr().map_err(describe_error)?;
         let (topology, topology_watch) = watch::channel(None);
         let (sender, receiver) = mpsc::unbounded_channel();
-        let tls = credentials.build_link_server_config()?.into();
-        let acceptor = Acceptor { node, tls, topology: topology_watch, accepted: sender };
+        let (tls_sender, tls) = watch::channel(LinkTls::new(credentials)?);
+        tokio::spawn(reload_key(credentials.clone(), tls_sender));
+        let acceptor =
+            Acceptor { node, tls: tls.clone(), topology: topology_watch, accepted: sender };
         Ok(Self {
-            tls: credentials.build_link_client_config()?.into(),
+            tls,
             local_address,
             topology,
             accepted: AcceptQueue::new(receiver),
@@ -82,7 +115,8 @@ impl Connector for TcpConnector {
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         };
         let socket = connect_host(address).await?;
-        let stream = self.tls.connect(derive_link_identity(name), socket).await?;
+        let tls = self.tls.borrow().connector.clone();
+        let stream = tls.connect(derive_link_identity(name), socket).await?;
         Ok(Connection { peer, stream: Box::new(TlsStream::from(stream)) })
     }
 
@@ -102,6 +136,12 @@ impl Connector for TcpConnector {
     fn uses_system_clock(&self) -> bool {
         true
     }
+}
+
+/// Whether a connection failed because the peer presented a revoked certificate of this cluster.
+pub(crate) fn is_revocation_error(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>());
+    cause == Some(&rustls::CertificateError::Revoked.into())
 }
 
 async fn wait_for_topology(watch: &mut TopologyWatch) -> io::Result<Arc<Topology>> {
@@ -124,7 +164,7 @@ impl Stream for TlsStream<TcpStream> {
 #[derive(Clone)]
 struct Acceptor {
     node: NodeId,
-    tls: TlsAcceptor,
+    tls: watch::Receiver<LinkTls>,
     topology: TopologyWatch,
     accepted: mpsc::UnboundedSender<Connection>,
 }
@@ -162,7 +202,8 @@ impl Acceptor {
     async fn authenticate_peer(&mut self, socket: TcpStream) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
         shorten_retransmission_timeout(&socket);
-        let stream = self.tls.accept(socket).await?;
+        let tls = self.tls.borrow().acceptor.clone();
+        let stream = tls.accept(socket).await?;
         let topology = wait_for_topology(&mut self.topology).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());

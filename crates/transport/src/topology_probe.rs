@@ -16,21 +16,24 @@ use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
+use crate::cluster_evidence::VoterReport;
 use crate::handshake::{GREETING_BYTES, MAGIC, PROBE_VERSION};
 use crate::process_registry::ProcessReport;
+use crate::tcp::is_revocation_error;
 use crate::{Class, ClusterIdentity, Connection, MAX_MESSAGE_BYTES, Mesh, Service};
 
 pub(crate) const PROBE_MAGIC: [u8; 4] = *b"CUTP";
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Applies to each chunk of an update, because the catalog can have any size.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const CHUNK_BYTES: usize = 16 << 10;
 
+/// `process_registry` has further replies.
 const REPLY_NO_UPDATE: u8 = 0;
 const REPLY_SEND_UPDATE: u8 = 1;
 const REPLY_REMOVED: u8 = 2;
-const REPLY_REPLACED: u8 = 3;
 
 /// Describes the mesh's topology to nodes that have an older one.
 #[derive(Clone)]
@@ -54,6 +57,18 @@ impl Mesh {
             || !self.get_link_state().get_topology().contains(self.get_node())
     }
 
+    /// Whether a process of `neighbour` answers a new connection. It may do so without getting a
+    /// link, as with another protocol version or a revoked key.
+    pub async fn is_neighbour_running(&self, neighbour: NodeId) -> bool {
+        let read_greeting = async {
+            match self.shared.connector.connect(neighbour).await {
+                Ok(mut connection) => connection.stream.read_u8().await.is_ok(),
+                Err(error) => is_revocation_error(&error),
+            }
+        };
+        timeout(GREETING_TIMEOUT, read_greeting).await.unwrap_or(false)
+    }
+
     fn list_down_neighbours(&self) -> NodeSet {
         let router = self.shared.router.lock();
         router.links.iter().filter(|(_, link)| !link.is_up()).map(|(&node, _)| node).collect()
@@ -66,7 +81,7 @@ pub(crate) async fn probe_down_links(mesh: Mesh) {
         sleep(PROBE_INTERVAL).await;
         let Some(update) = mesh.shared.topology_update.lock().clone() else { continue };
         // A process that was paused may have been replaced, and then no neighbour dials it.
-        let neighbours = match stopwatch.get_elapsed_time() > 2 * PROBE_INTERVAL {
+        let neighbours = match stopwatch.get_max_elapsed_time() > 2 * PROBE_INTERVAL {
             true => mesh.shared.router.lock().links.keys().copied().collect(),
             false => mesh.list_down_neighbours().intersection(&earlier_neighbours),
         };
@@ -80,8 +95,9 @@ async fn send_probe(mesh: &Mesh, neighbour: NodeId, update: &TopologyUpdate) -> 
         let mut stream = mesh.shared.connector.connect(neighbour).await?.stream;
         let header = [PROBE_VERSION, mesh.get_node().0, neighbour.0].map(u16::to_le_bytes);
         let (version, identity) = (update.version.to_le_bytes(), mesh.get_identity().to_bytes());
-        let process = mesh.shared.processes.create_report().to_bytes();
-        let request = [&PROBE_MAGIC, header.as_flattened(), &version, &identity, &process].concat();
+        let process = mesh.shared.processes.create_report();
+        let reports = [process.to_bytes(), mesh.create_voter_report().to_bytes()].concat();
+        let request = [&PROBE_MAGIC, header.as_flattened(), &version, &identity, &reports].concat();
         stream.write_all(&request).await?;
         stream.flush().await?;
         // A node that knows the link greets before it reads.
@@ -90,17 +106,15 @@ async fn send_probe(mesh: &Mesh, neighbour: NodeId, update: &TopologyUpdate) -> 
             stream.read_exact(&mut [0; GREETING_BYTES - 1]).await?;
             reply = stream.read_u8().await?;
         }
-        io::Result::Ok((stream, reply))
+        io::Result::Ok((stream, process, reply))
     };
-    let (mut stream, reply) = timeout(REPLY_TIMEOUT, exchange).await??;
+    let (mut stream, process, reply) = timeout(REPLY_TIMEOUT, exchange).await??;
     if reply == REPLY_REMOVED && !mesh.shared.is_removed.swap(true, Ordering::Relaxed) {
         tracing::warn!("this node was removed from the cluster, and serves no table");
         // A neighbour that was removed too could otherwise confirm writes on this node.
         mesh.close_all_sessions("this node was removed");
     }
-    if reply == REPLY_REPLACED {
-        mesh.mark_replaced();
-    }
+    mesh.handle_process_reply(process, reply);
     if reply != REPLY_SEND_UPDATE {
         return Ok(());
     }
@@ -126,9 +140,12 @@ pub(crate) async fn answer_probe(mesh: &Mesh, connection: Connection) -> io::Res
         let version = stream.read_u64_le().await?;
         let identity = ClusterIdentity::read_from(&mut stream).await?;
         let process = ProcessReport::read_from(&mut stream).await?;
-        let reply = match target == mesh.get_node().0 && mesh.accept_identity(peer, identity) {
-            true if mesh.shared.processes.is_replaced(peer, process) => REPLY_REPLACED,
-            true => choose_reply(mesh, peer, NodeId(caller), version),
+        let voters = VoterReport::read_from(&mut stream).await?;
+        let is_accepted =
+            target == mesh.get_node().0 && mesh.merge_peer_identity(peer, identity, voters).is_ok();
+        let reply = match is_accepted {
+            true => (mesh.shared.processes.find_refusal(peer, process))
+                .unwrap_or_else(|| choose_reply(mesh, peer, NodeId(caller), version)),
             false => REPLY_NO_UPDATE,
         };
         stream.write_u8(reply).await?;

@@ -104,9 +104,10 @@ impl ConsensusClient {
         if 2 * replies.len() <= voters.len() {
             return Err(self.describe_failure(false));
         }
-        let is_bare_majority = 2 * (replies.len() - 1) < voters.len();
+        let accepted_count = replies.iter().filter(|(_, is_accepted)| *is_accepted).count();
+        let may_lack_changes = 2 * accepted_count < voters.len();
         let Some(&(voter, _)) =
-            replies.iter().find(|(_, is_accepted)| is_bare_majority && !is_accepted)
+            replies.iter().find(|(_, is_accepted)| may_lack_changes && !is_accepted)
         else {
             return Ok(());
         };

@@ -12,12 +12,15 @@
 //!
 //! A bare majority of an odd number of voters is one too few for that. It recovers only after an
 //! operator has declared all the others lost, and then relies on its own disks as Raft does.
+//!
+//! If the silent voters and those with empty disks are a majority, only the silent ones may have a
+//! committed change. The others then wait for them, or for a forced declaration.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cutwise_types::{NodeSet, Result};
+use cutwise_types::{NodeId, NodeSet, Result};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,7 +29,9 @@ use tokio::time::{Instant, sleep};
 use super::min_terms::{MinTerms, TermsByVoter, merge_terms};
 use super::network::{Request, VOTER_CALL_TIMEOUT, call_voter};
 use super::store::{LogId, RaftLog, Vote, VoterState};
+use crate::CatalogChange;
 use crate::file::CatalogFile;
+use crate::genesis::GENESIS_VERSION;
 use crate::history::History;
 
 const FIRST_CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -35,6 +40,15 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// An unreachable voter is never this many terms ahead: it gains one term in an election timeout
 /// at most, and only while a majority grants its pre-votes and receives none of its vote requests.
 const TERM_MARGIN: u64 = 1 << 30;
+/// A voter that starts within this time of the others causes no warning.
+const WARNING_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct LostNodes {
+    pub declared: NodeSet,
+    /// Those whose declaration accepts the loss of committed changes.
+    pub forced: NodeSet,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredState {
@@ -90,9 +104,13 @@ impl StoredState {
             .collect()
     }
 
-    /// Merges the states of the reachable voters, and returns the voters whose states are included.
-    /// A log can be large, so only the most recent one is transferred.
-    async fn poll_voters(&mut self, history: &History, timeout: Duration) -> NodeSet {
+    /// Merges the states of the reachable voters, and returns the voters whose states are included,
+    /// each with the end of its log. A log can be large, so only the most recent one is transferred.
+    async fn poll_voters(
+        &mut self,
+        history: &History,
+        timeout: Duration,
+    ) -> BTreeMap<NodeId, Option<LogId>> {
         let mesh = &history.mesh;
         let voters = self
             .list_other_voters(history)
@@ -120,40 +138,78 @@ impl StoredState {
             }
         }
         last_log_ids.retain(|_, last_log_id| *last_log_id <= self.last_log_id);
-        last_log_ids.into_keys().collect()
+        last_log_ids
     }
 }
 
+/// Whether the cluster may have committed a change. The voters of a new one all have empty disks.
+fn may_have_changes(history: &History) -> bool {
+    history.get_snapshot().version > GENESIS_VERSION
+        || history.mesh.get_identity().is_confirmed() && !history.is_established()
+}
+
 /// Returns a state that includes every earlier vote and acknowledgement of this voter that can
-/// still be part of a majority, and whether that relies on the disks of a bare majority.
+/// still be part of a majority, and the changes to propose if it may nevertheless lack committed ones.
 pub(super) async fn recover_state(
     history: &History,
     file: &CatalogFile,
     min_terms: &MinTerms,
-    lost_nodes: &Mutex<NodeSet>,
-) -> Result<(VoterState, bool)> {
+    lost_nodes: &Mutex<LostNodes>,
+) -> Result<(VoterState, Vec<CatalogChange>)> {
     let start_time = Instant::now();
     let mut state = StoredState::read(file, min_terms, &TermsByVoter::new(), true).await?;
     // The voters that have answered, or whose terms the next request refuses.
     let mut covered_voters = NodeSet::new();
-    let is_bare_majority = loop {
+    let (node, has_own_log, mut has_warned) = (history.mesh.get_node(), state.log.is_some(), false);
+    let repairs = loop {
         // While nodes start, a reply is lost if its sender has no route to this node yet.
         let timeout = VOTER_CALL_TIMEOUT.min(FIRST_CALL_TIMEOUT + start_time.elapsed());
-        let responders = state.poll_voters(history, timeout).await;
+        let last_log_ids = state.poll_voters(history, timeout).await;
+        let responders: NodeSet = last_log_ids.keys().copied().collect();
+        let mut log_holders: NodeSet =
+            responders.iter().filter(|voter| last_log_ids[voter].is_some()).collect();
+        log_holders.extend(has_own_log.then_some(node));
+        let has_too_few_logs = |voters: &NodeSet| {
+            may_have_changes(history) && 2 * voters.intersection(&log_holders).len() < voters.len()
+        };
         covered_voters.extend(responders.iter());
         let has_half =
             |voters: &NodeSet| 2 * voters.intersection(&responders).len() >= voters.len();
+        let list_silent_voters =
+            |voters: &NodeSet| voters.difference(&responders).difference(&NodeSet::single(node));
         let meets_every_majority = |voters: &NodeSet| {
-            let mut silent_voters = voters.difference(&responders);
-            silent_voters.remove(history.mesh.get_node());
+            let silent_voters = list_silent_voters(voters);
             has_half(voters)
                 || (2 * silent_voters.len() < voters.len()
-                    && silent_voters.is_subset(&lost_nodes.lock()))
+                    && silent_voters.is_subset(&lost_nodes.lock().declared))
         };
-        if state.list_voter_sets(history).iter().all(meets_every_majority) {
+        let voter_sets = state.list_voter_sets(history);
+        let needs_force = voter_sets.iter().any(|voters| {
+            has_too_few_logs(voters)
+                && !list_silent_voters(voters).is_subset(&lost_nodes.lock().forced)
+        });
+        let has_enough_replies = voter_sets.iter().all(meets_every_majority);
+        if has_enough_replies && needs_force && start_time.elapsed() >= WARNING_DELAY && !has_warned
+        {
+            has_warned = true;
+            tracing::warn!(
+                "too many catalog voters have empty disks, so committed changes may be only on the \
+                 unreachable ones; start those, or declare them lost with `cutwise recover --force`"
+            );
+        }
+        if has_enough_replies && !needs_force {
             let silent_voters = state.list_other_voters(history).difference(&covered_voters);
             if silent_voters.is_empty() {
-                break !state.list_voter_sets(history).iter().all(has_half);
+                let mut repairs = Vec::new();
+                if voter_sets.iter().any(|voters| !has_half(voters) || has_too_few_logs(voters)) {
+                    repairs.push(CatalogChange::SkipLostChanges(None));
+                }
+                if voter_sets.iter().any(|voters| {
+                    has_too_few_logs(voters) && !list_silent_voters(voters).is_empty()
+                }) {
+                    repairs.push(history.get_snapshot().plan_column_reservation().apply_to(node));
+                }
+                break repairs;
             }
             if start_time.elapsed() >= FIRST_CALL_TIMEOUT {
                 state.refuse_current_terms(&silent_voters);
@@ -167,5 +223,5 @@ pub(super) async fn recover_state(
     let catalog = history.get_snapshot();
     let log = state.log.filter(|log| !log.has_other_genesis(catalog.genesis_fingerprint));
     let log = log.unwrap_or_else(|| RaftLog::new(catalog));
-    Ok((VoterState { vote: state.vote, log }, is_bare_majority))
+    Ok((VoterState { vote: state.vote, log }, repairs))
 }

@@ -24,7 +24,7 @@ use super::min_terms::MinTerms;
 use super::network::{
     AppendReply, Request, VOTER_CALL_TIMEOUT, VoterNetwork, compute_voter_round_trip,
 };
-use super::recovery::{StoredState, recover_state};
+use super::recovery::{LostNodes, StoredState, recover_state};
 use super::state_machine::StateMachine;
 use super::store::{RaftLog, Vote, VoterState, VoterStore};
 use super::{Outcome, Proposal, ProposalId, Raft};
@@ -49,7 +49,7 @@ struct Voter {
     min_terms: MinTerms,
     transfers: TransferServer,
     /// The nodes that an operator has declared lost since the last recovery began.
-    lost_nodes: Mutex<NodeSet>,
+    lost_nodes: Mutex<LostNodes>,
     /// `None` until recovery has finished.
     raft: Mutex<Option<(Raft, VoterStore)>>,
 }
@@ -149,8 +149,8 @@ impl Voter {
     /// Returns only with an error, such as a failed write.
     async fn run_raft(&self) -> Result<()> {
         let (history, mesh) = (&self.history, &self.history.mesh);
-        *self.lost_nodes.lock() = NodeSet::new();
-        let (state, mut may_lack_changes) =
+        *self.lost_nodes.lock() = LostNodes::default();
+        let (state, mut repairs) =
             recover_state(history, &self.file, &self.min_terms, &self.lost_nodes).await?;
         let is_new_cluster = state.vote.is_none();
         self.file.write_value(|| &state).await?;
@@ -179,9 +179,10 @@ impl Voter {
             if store.state.lock().log.has_other_genesis(fingerprint) {
                 return Err(Error::internal("the cluster has another initial topology or schema"));
             }
-            if may_lack_changes {
-                may_lack_changes =
-                    self.client.commit_change(CatalogChange::SkipLostChanges(None)).await.is_err();
+            while let Some(repair) = repairs.first()
+                && self.client.commit_change(repair.clone()).await.is_ok()
+            {
+                repairs.remove(0);
             }
             let update = async {
                 self.update_membership(&raft).await?;
@@ -311,7 +312,9 @@ impl Voter {
                 let is_accepted = is_forced
                     || raft.is_some()
                     || self.file.read_value::<VoterState>().await.ok()?.is_some();
-                self.lost_nodes.lock().extend(nodes.iter().filter(|_| is_accepted));
+                let mut lost_nodes = self.lost_nodes.lock();
+                lost_nodes.declared.extend(nodes.iter().filter(|_| is_accepted));
+                lost_nodes.forced.extend(nodes.iter().filter(|_| is_forced));
                 Some(encode_message(&is_accepted))
             }
             Request::InspectLog { node } => {

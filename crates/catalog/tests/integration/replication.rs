@@ -297,6 +297,9 @@ async fn a_new_cluster_survives_the_crash_of_a_voter_at_any_time_during_its_firs
 #[tokio::test(start_paused = true)]
 async fn every_initial_voter_can_be_retired_in_turn() {
     let mut cluster = Cluster::start(TopologyKind::Clique, 10).await;
+    for (catalog, _) in cluster.running.values() {
+        catalog.wait_until_synchronized().await;
+    }
     for node in cluster.genesis.voters.clone().iter() {
         cluster.running.remove(&node);
         cluster.propose(CatalogChange::SetRetired { node, is_retired: true }).await.unwrap();
@@ -362,6 +365,25 @@ async fn voters_with_different_initial_schemas_serve_at_most_one_of_them() {
         sleep(15 * SECOND).await;
         cluster.propose(create_table("after")).await.unwrap();
         assert!(cluster.check_agreement().await.get_table("after").is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_with_one_initial_schema_starts_wherever_the_other_nodes_are() {
+    for other_nodes in (0..5).flat_map(|first| (0..first).map(move |second| [first, second])) {
+        let genesis = create_genesis(TopologyKind::Ring, 5);
+        let other = genesis.apply_change(&create_table("t")).unwrap();
+        let mut cluster = Cluster::start_from(genesis).await;
+        cluster.genesis = CatalogSnapshot { version: 1, ..other };
+        for node in other_nodes.map(NodeId) {
+            cluster.running.remove(&node);
+            cluster.start_node(node).await;
+        }
+        sleep(60 * SECOND).await;
+        for (node, (catalog, _)) in &cluster.running {
+            let result = tokio::time::timeout(SECOND, catalog.wait_until_synchronized()).await;
+            assert_eq!(result.is_err(), other_nodes.contains(&node.0), "{node:?}, {other_nodes:?}");
+        }
     }
 }
 
@@ -489,8 +511,12 @@ async fn bare_majority_with_an_empty_disk_needs_force_and_then_prevails() {
     let lost_id = cluster.propose(create_table("second")).await.unwrap().tables["first"].id;
     cluster.running.clear();
     cluster.disks.remove(&replaced_node);
-    cluster.start_node(stale_node).await;
-    cluster.start_node(replaced_node).await;
+    let identity = cluster.meshes[&lost_node].get_identity();
+    for node in [stale_node, replaced_node] {
+        cluster.start_node(node).await;
+        // A process takes it from its disk or its topology file.
+        cluster.meshes[&node].accept_identity(node, identity);
+    }
     sleep(5 * SECOND).await;
     let (catalog, lost_nodes) = (cluster.get_catalog(stale_node), NodeSet::single(lost_node));
     let error = catalog.declare_voters_lost(&lost_nodes, false).await.unwrap_err();
@@ -519,6 +545,9 @@ async fn change_survives_on_other_nodes_when_all_voters_that_logged_it_are_repla
         cluster.start_node(voter).await;
     }
     sleep(5 * SECOND).await;
+    cluster.propose(create_table("refused")).await.unwrap_err();
+    let absent_voters = voters[5..].iter().copied().collect();
+    cluster.get_catalog(voters[0]).declare_voters_lost(&absent_voters, true).await.unwrap();
     cluster.propose(create_table("second")).await.unwrap();
     assert_eq!(Vec::from_iter(cluster.check_agreement().await.tables.keys()), ["first", "second"]);
 }

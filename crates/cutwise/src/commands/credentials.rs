@@ -37,7 +37,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     println!("The password of the role {OPERATOR_ROLE} is in {directory}/{PASSWORD_FILE}.");
     for node_name in &arguments.revoke {
         println!(
-            "To lock out the old key of {node_name}, copy {directory}/nodes/<id> to every node, and restart {node_name} first, then its neighbours."
+            "To lock out the old key of {node_name}, copy {directory}/nodes/<id> to every node, and restart the nodes one at a time."
         );
     }
     Ok(())

@@ -40,14 +40,32 @@ pub(crate) async fn finish_joining(
     new_node: NodeId,
 ) -> Result<()> {
     let exempt_nodes = NodeSet::single(new_node);
-    // The node may have seeded rows, so queries read it even while another node is unreachable.
-    if catalog.unstarted_nodes.contains(new_node) {
+    // Queries then wait for its seeded rows, even while another node is unreachable.
+    if catalog.unstarted_nodes.contains(new_node) || catalog.may_be_unstarted(new_node) {
         node.store.pin(new_node, &[], None).await?;
-        node.catalog.propose(CatalogChange::MarkStarted { node: new_node }).await?;
+        let record =
+            RecoveryChange::AddInitializedHomes(exempt_nodes.clone()).apply_to(node.get_id());
+        let changes = vec![record, CatalogChange::MarkStarted { node: new_node }];
+        node.catalog.propose(CatalogChange::Batch(changes)).await?;
     }
     confirm_catalog(node, &exempt_nodes).await?;
     let change = CatalogChange::SetRetired { node: new_node, is_retired: false };
     node.catalog.propose(change).await.map(drop)
+}
+
+/// Makes queries leave out the nodes that an earlier release has added, and that have never run.
+pub(crate) async fn mark_unstarted_nodes(node: &Node, catalog: &CatalogSnapshot) -> Result<()> {
+    let is_absent =
+        |&home: &NodeId| catalog.may_be_unstarted(home) && !node.mesh.is_reachable(home);
+    let absent_nodes: NodeSet = catalog.retired_nodes.iter().filter(is_absent).collect();
+    for home in absent_nodes.difference(&catalog.unstarted_nodes).iter() {
+        let copies = node.store.find_surviving_copies(home, &absent_nodes, catalog.version).await?;
+        if copies.holder.is_none() && copies.risk.is_none_or(|risk| risk.watermark.incarnation == 0)
+        {
+            node.catalog.propose(RecoveryChange::MarkUnstarted.apply_to(home)).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the first changes of a declaration that `nodes` are lost. An unstarted node needs no other,

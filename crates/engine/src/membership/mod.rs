@@ -4,6 +4,7 @@ mod joining;
 mod node_list;
 mod node_state;
 mod removal;
+mod running_nodes;
 mod service;
 
 use std::sync::Arc;
@@ -17,11 +18,12 @@ use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use serde::de::DeserializeOwned;
 
 use self::joining::list_coordinators;
-pub(crate) use self::joining::{finish_joining, plan_lost_joining_nodes};
+pub(crate) use self::joining::{finish_joining, mark_unstarted_nodes, plan_lost_joining_nodes};
 pub(crate) use self::node_list::refresh_initial_catalog;
 use self::node_state::{NodeState, classify_node};
 pub(crate) use self::removal::cancel_abandoned_removals;
 use self::removal::{prepare_forced_removal, prepare_removal};
+pub(crate) use self::running_nodes::check_not_running;
 use self::service::Request;
 pub(crate) use self::service::serve_membership_requests;
 use crate::catalog_barrier::run_catalog_barrier;

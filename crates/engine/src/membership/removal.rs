@@ -19,28 +19,25 @@ use crate::catalog_barrier::run_catalog_barrier;
 
 /// How long a leaving node waits for its removal before it cancels it.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a forced removal waits for the seal of a node that has just failed.
-const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Succeeds if `nodes` can acknowledge no write while the topology is that of `previous`.
+/// Succeeds if `nodes` can neither acknowledge a write while the topology is that of `previous`, nor
+/// answer a query after its change.
 pub(super) async fn prepare_forced_removal(
     node: &Node,
     previous: &CatalogSnapshot,
     nodes: &NodeSet,
 ) -> Result<()> {
     let list_active_nodes = |catalog: &CatalogSnapshot| -> NodeSet {
-        nodes.iter().filter(|&home| classify_node(catalog, home) == NodeState::Active).collect()
+        let may_answer = |&home: &NodeId| {
+            matches!(classify_node(catalog, home), NodeState::Active | NodeState::Sealed)
+        };
+        nodes.iter().filter(may_answer).collect()
     };
-    let list_silent_nodes = |catalog: &CatalogSnapshot| {
-        list_active_nodes(catalog).difference(node.mesh.get_link_state().get_reachable_nodes())
-    };
-    let mut snapshots = node.catalog.watch_snapshot();
-    let sealing = snapshots.wait_for(|catalog| list_silent_nodes(catalog).is_empty());
-    let _ = timeout(SEAL_TIMEOUT, sealing).await;
-    let silent_nodes = list_silent_nodes(&node.catalog.get_snapshot());
+    let silent_nodes =
+        list_active_nodes(previous).difference(node.mesh.get_link_state().get_reachable_nodes());
     if !silent_nodes.is_empty() {
         let cause = describe_unreachable_nodes(previous, &silent_nodes);
-        let message = format!("removed nodes could still acknowledge writes: {cause}");
+        let message = format!("removed nodes could still take writes or answer queries: {cause}");
         return Err(Error::new(SqlState::UNAVAILABLE, message));
     }
     let active_nodes = list_active_nodes(&*begin_removal(node, previous, nodes).await?);
@@ -50,6 +47,18 @@ pub(super) async fn prepare_forced_removal(
         cancel_removal(node, previous).await;
     }
     result.map(drop)
+}
+
+impl Node {
+    /// Fails if `catalog` has this node as leaving, because the removal may have been committed since.
+    /// A statement skips this check once the voters have confirmed its catalog.
+    pub(crate) fn check_not_leaving(&self, catalog: &CatalogSnapshot) -> Result<()> {
+        if !catalog.leaving_nodes.contains(self.get_id()) {
+            return Ok(());
+        }
+        let message = format!("node {} may have been removed from the cluster", self.get_name());
+        Err(Error::new(SqlState::UNAVAILABLE, message))
+    }
 }
 
 async fn begin_removal(

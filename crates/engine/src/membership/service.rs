@@ -35,6 +35,8 @@ pub(super) enum Request {
     ConfirmNodeList,
     /// Returns the time of the steady clock that limits row expiry.
     ReadSteadyClock,
+    /// Returns whether a process of the receiver's `neighbour` answers a connection.
+    ContactNeighbour { neighbour: NodeId },
 }
 
 impl Node {
@@ -104,6 +106,9 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<Bytes> {
         }
         Request::CheckEmpty => encode_message(&check_empty_fragments(node).await),
         Request::ReceiveCatalog => encode_message(&Result::<()>::Ok(())),
+        Request::ContactNeighbour { neighbour } => {
+            encode_message(&Result::<bool>::Ok(node.mesh.is_neighbour_running(neighbour).await))
+        }
         Request::ConfirmNodeList => encode_message(&confirm_node_list(node)),
         Request::ReadSteadyClock => encode_message(&Result::<i64>::Ok(node.steady_time.get_time())),
         Request::ReadClock => encode_message(&Result::<i64>::Ok((node.config.wall_clock)())),

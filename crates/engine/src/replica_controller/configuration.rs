@@ -35,6 +35,11 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
         handovers: handovers.collect(),
         lost_nodes: catalog.recovery.lost_nodes.clone(),
         leaving_nodes: catalog.leaving_nodes.clone(),
+        joining_nodes: catalog
+            .retired_nodes
+            .iter()
+            .filter(|&node| catalog.is_joining(node))
+            .collect(),
         possible_losses: catalog.recovery.possible_losses.clone(),
         tables: catalog.list_stored_tables(),
         primary_keys: keyed_tables.map(|schema| (schema.id, schema.primary_key.clone())).collect(),

@@ -8,11 +8,12 @@ use tokio::time::sleep;
 
 use super::RETRY_INTERVAL;
 use crate::Node;
+use crate::membership::mark_unstarted_nodes;
 
 /// The homes that become readable within this time share one change of the catalog.
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Records the readable homes while this node is the first reachable voter.
+/// Records the readable and the unstarted homes while this node is the first reachable voter.
 pub(super) async fn record_initialized_homes(node: &Node) {
     loop {
         sleep(RECORD_INTERVAL).await;
@@ -20,9 +21,13 @@ pub(super) async fn record_initialized_homes(node: &Node) {
         let reachable_nodes = link_state.get_reachable_nodes();
         let homes = (reachable_nodes.difference(link_state.get_unreadable_nodes()))
             .difference(&catalog.recovery.initialized_homes);
-        if homes.is_empty()
-            || catalog.voters.intersection(reachable_nodes).first() != Some(node.get_id())
-        {
+        if catalog.voters.intersection(reachable_nodes).first() != Some(node.get_id()) {
+            continue;
+        }
+        if let Err(error) = mark_unstarted_nodes(node, &catalog).await {
+            tracing::debug!(%error, "cannot record the unstarted nodes");
+        }
+        if homes.is_empty() {
             continue;
         }
         let change = RecoveryChange::AddInitializedHomes(homes).apply_to(node.get_id());

@@ -74,6 +74,7 @@ async fn leaf_takes_writes_after_the_forced_removal_of_its_only_neighbour() {
     check_script(&cluster, "9: INSERT INTO events VALUES (9) => INSERT 0 1").await;
     cluster.crash_node(NodeId(8));
     cluster.run_sql(NodeId(0), &format_change(&[(7, 9)], &[])).await.unwrap();
+    cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's008' FORCE").await.unwrap();
     cluster.run_sql(NodeId(0), &(format_change(&[(7, 9)], &[8]) + " FORCE")).await.unwrap();
     wait_for_result(&cluster, 9, "INSERT INTO events VALUES (1)", "INSERT 0 1").await;
     check_script(&cluster, "0: SELECT sum(id) FROM events => [10]").await;
@@ -106,6 +107,7 @@ async fn removed_candidate_of_a_sealed_home_returns_no_stale_row() {
     check_script(&cluster, "1: SELECT value FROM limits => [1]").await;
     partition_nodes(&cluster, &[1]);
     sleep(5 * SECOND).await;
+    cluster.run_sql(NodeId(4), "ALTER CLUSTER DECLARE LOST 's000,s001' FORCE").await.unwrap();
     cluster.run_sql(NodeId(4), &(format_change(&[], &[1]) + " FORCE")).await.unwrap();
     cluster.start_node(NodeId(0)).await.unwrap();
     wait_for_result(&cluster, 0, "UPDATE limits SET value = 2", "UPDATE 1").await;

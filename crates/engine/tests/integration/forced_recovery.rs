@@ -581,19 +581,3 @@ async fn import_that_is_repeated_after_schema_changes_keeps_the_rows_once() {
     restart_on_images(&cluster, images).await;
     assert_eq!(summarize_tables(&cluster, "%_diverged_%").await, ["100001|300005"]);
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "0: TABLE notes => []")]
-async fn known_bug_forced_recovery_discards_a_table_that_only_a_lost_voter_knows() {
-    let triangle = cutwise_topology::Topology::from_pairs(3, &[(0, 1), (1, 2), (2, 0)]).unwrap();
-    let cluster = start_cluster(triangle).await;
-    cluster.crash_node(NodeId(2));
-    let creation = "CREATE TABLE notes (id INTEGER) WITH (nodes = 's001')";
-    cluster.run_sql(NodeId(0), creation).await.unwrap();
-    cluster.crash_node(NodeId(0));
-    replace_node(&cluster, NodeId(1)).await;
-    return_node(&cluster, NodeId(2)).await;
-    check_script(&cluster, "2: ALTER CLUSTER DECLARE LOST 's000' FORCE => ALTER CLUSTER").await;
-    return_node(&cluster, NodeId(0)).await;
-    check_script(&cluster, "0: TABLE notes => []").await;
-}

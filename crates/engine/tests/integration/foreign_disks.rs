@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use cutwise_engine::TestCluster;
 use cutwise_storage::{Disk, DiskImage};
-use cutwise_topology::Topology;
+use cutwise_topology::{Topology, TopologyKind};
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::compatibility::{install_data_directory, start_pair};
 use crate::harness::{build_ring, check_script};
+use crate::membership::apply_links;
 
 const NODE: NodeId = NodeId(1);
 const LOAD_SCRIPT: &str = "
@@ -157,34 +158,106 @@ async fn replaced_node_does_not_join_the_installation_of_a_foreign_neighbour() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the new installation has the old tables")]
-async fn known_bug_reinstallation_with_the_same_credentials_adopts_a_remaining_disk() {
+async fn replaced_node_without_a_cluster_id_does_not_join_a_foreign_neighbour() {
+    let image = create_foreign_disk(build_ring()).await;
     let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
     check_script(&cluster, LOAD_SCRIPT).await;
-    let emptied_nodes = [0, 2, 3].map(NodeId);
-    emptied_nodes.iter().for_each(|&node| replace_disk(&cluster, node, DiskImage::default()));
-    for node in [NODE].into_iter().chain(emptied_nodes) {
+    replace_disk(&cluster, NODE, image);
+    replace_disk(&cluster, NodeId(2), DiskImage::default());
+    cluster.network.isolate_node(NodeId(3));
+    for node in [NODE, NodeId(2)] {
         cluster.start_node(node).await.unwrap();
     }
-    sleep(Duration::from_secs(10)).await;
-    let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot();
-    assert!(catalog.tables.is_empty(), "the new installation has the old tables");
+    sleep(Duration::from_secs(8)).await;
+    cluster.network.heal_all();
+    sleep(Duration::from_secs(8)).await;
+    let catalog = cluster.get_node(NodeId(2)).unwrap().catalog.get_snapshot();
+    assert_eq!(Vec::from_iter(catalog.tables.keys()), ["kept"]);
+}
+
+/// Stops all nodes, empties the disks of those that satisfy `is_emptied`, and starts all.
+async fn restart_with_empty_disks(cluster: &TestCluster, is_emptied: impl Fn(&NodeId) -> bool) {
+    let nodes = cluster.genesis.topology.list_nodes();
+    nodes.iter().for_each(|node| cluster.crash_node(node));
+    for node in nodes.iter() {
+        if is_emptied(&node) {
+            replace_disk(cluster, node, DiskImage::default());
+        }
+        cluster.start_node(node).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_nodes_neither_adopt_nor_replace_the_cluster_of_a_remaining_disk() {
+    for is_reinstallation in [true, false] {
+        let topology = Topology::generate(TopologyKind::Ring, 8, 1).unwrap();
+        let cluster = TestCluster::start(topology, "", 1).await.unwrap();
+        check_script(&cluster, LOAD_SCRIPT).await;
+        let get_cluster_id = |node| cluster.get_node(node).unwrap().mesh.get_identity().get_id();
+        restart_with_empty_disks(&cluster, |&node| node != NODE).await;
+        sleep(Duration::from_secs(90)).await;
+        let empty_nodes = (0..8).map(NodeId).filter(|&node| node != NODE);
+        assert_eq!(empty_nodes.clone().find_map(get_cluster_id), None);
+        if is_reinstallation {
+            replace_disk(&cluster, NODE, DiskImage::default());
+            cluster.start_node(NODE).await.unwrap();
+        } else {
+            for node in empty_nodes {
+                cluster.set_cluster_id(node, get_cluster_id(NODE));
+                cluster.start_node(node).await.unwrap();
+            }
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert!(get_cluster_id(NodeId(5)).is_some());
+        let catalog = cluster.get_node(NodeId(5)).unwrap().catalog.get_snapshot();
+        assert_eq!(catalog.tables.is_empty(), is_reinstallation);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_empty_disk_needs_no_cluster_id_after_a_blackout() {
+    let star = [(0, 1), (0, 2), (0, 3), (0, 4)];
+    for links in [&star[..1], &star[..2], &star] {
+        let topology = Topology::from_pairs(links.len() + 1, links).unwrap();
+        let cluster = TestCluster::start(topology, "", 1).await.unwrap();
+        check_script(&cluster, LOAD_SCRIPT).await;
+        restart_with_empty_disks(&cluster, |&node| node == NodeId(0)).await;
+        sleep(Duration::from_secs(15)).await;
+        check_script(&cluster, READ_SCRIPT).await;
+    }
+}
+
+/// Returns whether the isolated node 3 keeps its tables, once node 1 has connected to it from `image`
+/// with the identity of `cluster`.
+async fn keeps_own_catalog(cluster: &TestCluster, image: DiskImage) -> bool {
+    check_script(cluster, LOAD_SCRIPT).await;
+    cluster.crash_node(NodeId(0));
+    cluster.crash_node(NodeId(2));
+    let identity = cluster.get_disk(NODE).read_file("catalog-identity").unwrap().unwrap();
+    replace_disk(cluster, NODE, image);
+    cluster.get_disk(NODE).replace_file("catalog-identity", &identity).unwrap();
+    cluster.start_node(NODE).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    cluster.get_node(NodeId(3)).unwrap().catalog.get_snapshot().tables.contains_key("kept")
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_node_refuses_an_unrelated_catalog_that_has_its_cluster_id() {
+    let links = [(0, 2), (2, 3), (3, 0), (1, 3)];
+    let image = create_foreign_disk(Topology::from_pairs(4, &links).unwrap()).await;
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    assert!(keeps_own_catalog(&cluster, image).await);
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the isolated node has the forged catalog")]
-async fn known_bug_isolated_node_accepts_the_catalog_of_any_node_that_claims_its_cluster_id() {
-    let links = [(0, 2), (2, 3), (3, 0), (1, 3)];
-    let image = create_foreign_disk(Topology::from_pairs(4, &links).unwrap()).await;
+async fn known_bug_isolated_node_accepts_a_forged_successor_of_its_catalog() {
+    let forger = TestCluster::start(build_ring(), "", 2).await.unwrap();
+    for index in 0..10 {
+        forger.run_sql(NODE, &format!("CREATE TABLE t{index} (id INTEGER)")).await.unwrap();
+    }
+    apply_links(&forger, &[(0, 1), (1, 2), (2, 3), (3, 0), (1, 3)], "").await.unwrap();
     let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
-    check_script(&cluster, LOAD_SCRIPT).await;
-    cluster.crash_node(NodeId(0));
-    cluster.crash_node(NodeId(2));
-    let identity = cluster.get_disk(NODE).read_file("catalog-identity").unwrap().unwrap();
-    replace_disk(&cluster, NODE, image);
-    cluster.get_disk(NODE).replace_file("catalog-identity", &identity).unwrap();
-    cluster.start_node(NODE).await.unwrap();
-    sleep(Duration::from_secs(20)).await;
-    let catalog = cluster.get_node(NodeId(3)).unwrap().catalog.get_snapshot();
-    assert!(catalog.tables.contains_key("kept"), "the isolated node has the forged catalog");
+    let is_kept = keeps_own_catalog(&cluster, forger.get_disk(NODE).take_image()).await;
+    assert!(is_kept, "the isolated node has the forged catalog");
 }

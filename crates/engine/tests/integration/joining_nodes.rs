@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cutwise_catalog::CatalogChange;
 use cutwise_engine::TestCluster;
 use cutwise_storage::{Disk, FragmentSeeder};
 use cutwise_types::{Batch, NodeId, Value};
@@ -56,7 +57,7 @@ async fn the_seeded_rows_of_a_joining_node_block_its_removal() {
     sleep(10 * SECOND).await;
     cluster.start_joining_node(NEW_NODE).await.unwrap();
     sleep(10 * SECOND).await;
-    check_script(&cluster, "6: SELECT id FROM events => [a]").await;
+    check_script(&cluster, "6: SELECT id FROM events => 57P03 seeded rows").await;
     let error = apply_links(&cluster, &RING, "").await.unwrap_err();
     assert!(error.message.contains("discards its rows"), "{error}");
 }
@@ -163,4 +164,36 @@ async fn an_added_node_starts_without_its_lost_candidate() {
                       2: SELECT id FROM events ORDER BY id => [a, b]";
         check_script(&cluster, script).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_query_reads_seeded_rows_that_a_cut_off_node_would_omit() {
+    let cluster = add_seeded_node(&[(0, 6)]).await;
+    sleep(5 * SECOND).await;
+    cluster.network.isolate_node(NodeId(5));
+    sleep(10 * SECOND).await;
+    cluster.start_joining_node(NEW_NODE).await.unwrap();
+    sleep(10 * SECOND).await;
+    let script = "0: SELECT id FROM events WHERE cutwise_node >= 's005' => 57P03 seeded rows
+                  6: SELECT id FROM events WHERE cutwise_node = 's006' => 57P03 seeded rows
+                  5: SELECT id FROM events WHERE cutwise_node >= 's005' => []";
+    check_script(&cluster, script).await;
+    cluster.crash_node(NEW_NODE);
+    check_script(&cluster, "0: SELECT id FROM events => 57P03 seeded rows").await;
+    cluster.network.heal_all();
+    sleep(10 * SECOND).await;
+    check_script(&cluster, "5: SELECT id FROM events WHERE cutwise_node >= 's005' => [a]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_leave_out_a_joining_node_that_has_no_mark_and_has_never_run() {
+    let cluster = add_seeded_node(&[(0, 6)]).await;
+    // This gives the state of a catalog before format version 3.
+    let change = CatalogChange::SetRetired { node: NEW_NODE, is_retired: true };
+    let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.propose(change).await.unwrap();
+    assert!(catalog.is_joining(NEW_NODE) && catalog.unstarted_nodes.is_empty());
+    check_script(&cluster, "0: SELECT id FROM events => []").await;
+    cluster.start_joining_node(NEW_NODE).await.unwrap();
+    sleep(5 * SECOND).await;
+    check_script(&cluster, "3: SELECT id FROM events => [a]").await;
 }

@@ -28,6 +28,7 @@ mod large_catalogs;
 mod large_writes;
 mod live_inference;
 mod lookups;
+mod lost_tables;
 mod membership;
 mod misestimates;
 mod node_states;

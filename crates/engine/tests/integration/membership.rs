@@ -138,6 +138,7 @@ async fn a_node_with_rows_is_removed_only_by_force() {
     cluster.crash_node(NodeId(3));
     let error = apply_links(&cluster, &WITHOUT_NODE_3, "").await.unwrap_err();
     assert_eq!(error.state, SqlState::UNAVAILABLE);
+    cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's003'").await.unwrap();
     apply_links(&cluster, &WITHOUT_NODE_3, "FORCE").await.unwrap();
     let result = cluster.run_sql(NodeId(2), "SELECT count(*) FROM events").await;
     assert_eq!(result.unwrap().format_rows(), ["0"]);

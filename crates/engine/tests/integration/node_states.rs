@@ -50,22 +50,43 @@ async fn added_nodes_accept_no_client_before_they_reach_the_cluster() {
     check_script(&cluster, script).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_majority_of_added_nodes_founds_no_second_cluster() {
+/// Adds five nodes to three, and starts them while their only neighbour is off for `outage`.
+async fn check_join_of_a_majority(has_cluster_id: bool, outage: Duration) {
     let links = [(0, 1), (1, 2), (0, 2), (2, 3), (3, 4), (4, 5), (5, 6), (6, 7), (3, 7)];
     let topology = Topology::from_pairs(3, &links[..3]).unwrap();
     let cluster = TestCluster::start(topology, "CREATE TABLE events (id TEXT)", 1).await.unwrap();
     apply_links(&cluster, &links, "").await.unwrap();
     cluster.crash_node(NodeId(2));
-    for index in 3..8 {
-        cluster.start_joining_node(NodeId(index)).await.unwrap();
+    let topology = cluster.get_node(NodeId(0)).unwrap().mesh.get_topology();
+    for node in (3..8).map(NodeId) {
+        match has_cluster_id {
+            true => cluster.start_joining_node(node).await.unwrap(),
+            false => cluster.start_new_node(node, topology.clone()).await.unwrap(),
+        }
     }
-    sleep(10 * SECOND).await;
+    sleep(outage).await;
     cluster.start_node(NodeId(2)).await.unwrap();
     timeout(45 * SECOND, cluster.wait_until_ready()).await.expect("the added nodes join");
     let script = "5: INSERT INTO events VALUES ('a') => INSERT 0 1
                   0: SELECT id FROM events => [a]";
     check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_of_added_nodes_founds_no_second_cluster() {
+    check_join_of_a_majority(true, 10 * SECOND).await;
+    check_join_of_a_majority(true, 60 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_nodes_without_a_cluster_id_wait_for_a_restarting_neighbour() {
+    check_join_of_a_majority(false, 10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the added nodes join")]
+async fn known_bug_added_nodes_without_a_cluster_id_found_a_cluster_during_a_long_outage() {
+    check_join_of_a_majority(false, 60 * SECOND).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -231,4 +252,40 @@ async fn known_bug_running_nodes_that_are_declared_lost_take_unread_writes() {
     cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's006,s007' FORCE").await.unwrap();
     cluster.run_sql(NodeId(7), "INSERT INTO events VALUES ('a')").await.unwrap();
     check_script(&cluster, "0: SELECT id FROM events => [a]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_node_without_links_cannot_be_declared_lost() {
+    let cluster = start_ring().await;
+    sleep(5 * SECOND).await;
+    for neighbour in [NodeId(2), NodeId(4)] {
+        cluster.network.set_blocked(neighbour, NodeId(3), true);
+    }
+    sleep(10 * SECOND).await;
+    let script = "0: ALTER CLUSTER DECLARE LOST 's003' => 22023 s003 is running
+                  0: ALTER CLUSTER DECLARE LOST 's003' FORCE => 22023 s003 is running";
+    check_script(&cluster, script).await;
+    cluster.crash_node(NodeId(3));
+    check_script(&cluster, "0: ALTER CLUSTER DECLARE LOST 's003' => ALTER CLUSTER").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_of_running_nodes_that_were_declared_lost_return_with_them() {
+    let cluster = start_extended_ring(8, &[(3, 6), (6, 7)]).await;
+    check_script(&cluster, "6: INSERT INTO events VALUES ('deleted') => INSERT 0 1").await;
+    sleep(5 * SECOND).await;
+    block_link(&cluster, 3, 6);
+    sleep(10 * SECOND).await;
+    cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's006,s007' FORCE").await.unwrap();
+    sleep(60 * SECOND).await;
+    let script = "6: DELETE FROM events WHERE cutwise_node = 's006' => DELETE 1
+                  6: INSERT INTO events VALUES ('a') => INSERT 0 1
+                  7: INSERT INTO events VALUES ('b') => INSERT 0 1
+                  0: SELECT node FROM cutwise.nodes WHERE may_lack_writes => [s006, s007]";
+    check_script(&cluster, script).await;
+    cluster.network.heal_all();
+    sleep(40 * SECOND).await;
+    let script = "0: SELECT id FROM events ORDER BY id => [a, b]
+                  0: SELECT node FROM cutwise.nodes WHERE may_lack_writes => []";
+    check_script(&cluster, script).await;
 }

@@ -13,6 +13,7 @@ use crate::healing::{SECOND, retry_statement};
 use crate::membership::{RING, apply_links, start_ring};
 
 const SELECT: &str = "SELECT id FROM events ORDER BY id";
+const WITHOUT_NODE_3: [(usize, usize); 4] = [(0, 1), (1, 2), (4, 5), (5, 0)];
 
 async fn insert_row(cluster: &TestCluster, node: NodeId, id: &str) {
     retry_statement(cluster, node, &format!("INSERT INTO events VALUES ('{id}')")).await;
@@ -48,10 +49,6 @@ async fn check_resumed_process(node: NodeId, restarts_neighbours: bool) {
         }
     }
     pause_switch.set_paused(false);
-    if restarts_neighbours {
-        // Only the logs of its candidates tell it.
-        sleep(SECOND).await;
-    }
     let mut session = old_process.open_session(TestCluster::USER);
     let local_query = "SELECT id FROM events WHERE cutwise_node = current_node()";
     for text in [local_query, "INSERT INTO events VALUES ('c')"] {
@@ -77,7 +74,41 @@ async fn resumed_process_of_a_replaced_node_serves_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn resumed_process_serves_nothing_although_no_neighbour_remembers_its_successor() {
-    check_resumed_process(NodeId(0), true).await;
+    for node in [NodeId(0), NodeId(5)] {
+        check_resumed_process(node, true).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_process_is_refused_although_its_start_is_close_to_that_of_its_successor() {
+    for (index, has_unconfirmed_write) in [(5, false), (5, true), (0, false), (0, true)] {
+        let (cluster, node) = (start_ring().await, NodeId(index));
+        insert_row(&cluster, node, "a").await;
+        cluster.network.isolate_node(node);
+        if has_unconfirmed_write {
+            let write = cluster.run_sql(node, "INSERT INTO events VALUES ('unconfirmed')");
+            tokio::time::timeout(SECOND / 10, write).await.unwrap_err();
+        }
+        let pause_switch = cluster.get_pause_switch(node);
+        pause_switch.set_paused(true);
+        let neighbours = cluster.genesis.topology.get_neighbours(node);
+        neighbours.iter().for_each(|&neighbour| cluster.network.reset_link(node, neighbour));
+        cluster.network.heal_all();
+        let (old_process, _guard) = cluster.replace_machine(node).unwrap();
+        cluster.start_node(node).await.unwrap();
+        insert_row(&cluster, node, "b").await;
+        sleep(60 * SECOND).await;
+        for &neighbour in neighbours {
+            cluster.start_node(neighbour).await.unwrap();
+            sleep(5 * SECOND).await;
+        }
+        pause_switch.set_paused(false);
+        let query = "SELECT id FROM events WHERE cutwise_node = current_node()";
+        let outcome = run_statement(&mut old_process.open_session(TestCluster::USER), query).await;
+        assert!(outcome.contains("this is its earlier process"), "{node:?}: {outcome}");
+        insert_row(&cluster, node, "c").await;
+        assert_eq!(retry_statement(&cluster, NodeId(2), SELECT).await, ["a", "b", "c"]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -135,7 +166,7 @@ async fn replaced_node_reports_the_rows_that_it_lacks_of_a_dead_node() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn queries_read_the_seeded_rows_of_an_added_node_while_another_node_is_off() {
+async fn queries_wait_for_the_seeded_rows_of_an_added_node_while_another_node_is_off() {
     const NEW_NODE: NodeId = NodeId(6);
     let cluster = start_ring().await;
     apply_links(&cluster, &[&RING[..], &[(0, 6)]].concat(), "").await.unwrap();
@@ -148,9 +179,12 @@ async fn queries_read_the_seeded_rows_of_an_added_node_while_another_node_is_off
     sleep(10 * SECOND).await;
     cluster.start_joining_node(NEW_NODE).await.unwrap();
     sleep(10 * SECOND).await;
-    let script = "6: SELECT id FROM events => [a]
-                  0: SELECT id FROM events => [a]
-                  0: DELETE FROM events WHERE cutwise_node = 's006' => 57P03 not yet known";
+    let script = "6: SELECT id FROM events => 57P03 seeded rows
+                  0: SELECT id FROM events => 57P03 seeded rows
+                  0: DELETE FROM events WHERE cutwise_node = 's006' => 57P03 seeded rows
+                  0: ALTER CLUSTER DECLARE LOST 's003' => ALTER CLUSTER
+                  6: SELECT id FROM events => [a]
+                  0: SELECT id FROM events => [a]";
     check_script(&cluster, script).await;
 }
 
@@ -184,13 +218,65 @@ async fn used_directory_of_another_node_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "=> 57P03")]
-async fn known_bug_cut_off_node_answers_with_its_rows_after_its_forced_removal() {
+async fn force_removes_no_cut_off_node_that_may_still_answer() {
     let cluster = start_ring().await;
     insert_row(&cluster, NodeId(3), "a").await;
     sleep(5 * SECOND).await;
     cluster.network.isolate_node(NodeId(3));
     sleep(10 * SECOND).await;
-    apply_links(&cluster, &[(0, 1), (1, 2), (4, 5), (5, 0)], "FORCE").await.unwrap();
+    let error = apply_links(&cluster, &WITHOUT_NODE_3, "FORCE").await.unwrap_err();
+    assert!(error.message.contains("may only be cut off"), "{error}");
+    let script = "0: SELECT id FROM events => [a]
+                  3: SELECT id FROM events WHERE cutwise_node = 's003' => [a]";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_is_cut_off_during_its_forced_removal_serves_no_discarded_row() {
+    let mut removal_count = 0;
+    for delay_ms in (0..200).step_by(10) {
+        let cluster = start_ring().await;
+        insert_row(&cluster, NodeId(3), "a").await;
+        sleep(5 * SECOND).await;
+        let partition = async {
+            sleep(SECOND / 1000 * delay_ms).await;
+            cluster.network.isolate_node(NodeId(3));
+        };
+        if tokio::join!(partition, apply_links(&cluster, &WITHOUT_NODE_3, "FORCE")).1.is_ok() {
+            let script = "3: SELECT id FROM events WHERE cutwise_node = 's003' => 57P03 removed";
+            check_script(&cluster, script).await;
+            removal_count += 1;
+        }
+    }
+    assert!((1..20).contains(&removal_count), "{removal_count} removals succeeded");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "=> 57P03")]
+async fn known_bug_cut_off_node_that_is_declared_lost_answers_after_its_removal() {
+    let cluster = start_ring().await;
+    insert_row(&cluster, NodeId(3), "a").await;
+    sleep(5 * SECOND).await;
+    cluster.network.isolate_node(NodeId(3));
+    sleep(10 * SECOND).await;
+    cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's003'").await.unwrap();
+    apply_links(&cluster, &WITHOUT_NODE_3, "FORCE").await.unwrap();
     check_script(&cluster, "3: SELECT id FROM events WHERE cutwise_node = 's003' => 57P03").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old process returns [a]")]
+async fn known_bug_cut_off_process_answers_after_its_replacement() {
+    let (cluster, node) = (start_ring().await, NodeId(5));
+    insert_row(&cluster, node, "a").await;
+    let pause_switch = cluster.get_pause_switch(node);
+    pause_switch.set_paused(true);
+    let (old_process, _guard) = cluster.replace_machine(node).unwrap();
+    cluster.start_node(node).await.unwrap();
+    insert_row(&cluster, node, "b").await;
+    cluster.network.isolate_node(node);
+    pause_switch.set_paused(false);
+    let query = "SELECT id FROM events WHERE cutwise_node = current_node()";
+    let outcome = run_statement(&mut old_process.open_session(TestCluster::USER), query).await;
+    assert!(outcome.starts_with("57P03"), "the old process returns {outcome}");
 }

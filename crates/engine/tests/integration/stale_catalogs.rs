@@ -83,7 +83,7 @@ async fn node_takes_writes_again_after_the_coordinator_of_its_removal_fails() {
     let statement = format_change(&[], &[9]);
     tokio::select! {
         _ = cluster.run_sql(NodeId(0), &statement) => panic!("the removal has finished"),
-        _ = snapshots.changed() => {}
+        _ = snapshots.wait_for(|catalog| catalog.leaving_nodes.contains(NodeId(9))) => {}
     }
     check_script(&cluster, "9: INSERT INTO events VALUES (1) => 57P03 being removed").await;
     sleep(20 * SECOND).await;

@@ -32,9 +32,9 @@ async fn replicas_answer_with_four_dead_voters_and_the_advice_ends_the_loss_of_f
         cluster.get_disk(voter).restore_image(DiskImage::default());
         cluster.start_node(voter).await.unwrap();
     }
-    // The command has its majority now. The fifth voter died together with both of its replicas.
+    // The command has its majority now. The absent and the empty voters are a majority too.
     let error = follow_refusal(&cluster, "").await.unwrap_err();
-    assert!(error.message.contains("no copy of the rows of node s001 survives"), "{error}");
+    assert!(error.message.contains("committed catalog changes may be only on"), "{error}");
     cluster.start_node(voters[4]).await.unwrap();
     follow_refusal(&cluster, "").await.unwrap();
     check_service(&cluster, 10).await;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cutwise_engine::{NodeConfig, TestCluster};
+use cutwise_engine::TestCluster;
 use cutwise_storage::DiskImage;
 use cutwise_topology::{Graph, Outages};
 use cutwise_types::{NodeId, NodeSet, Result as SqlResult};
@@ -48,8 +48,6 @@ struct Recovery<'a> {
     candidates: Vec<NodeId>,
     partition: Option<Fault>,
     removed_disks: Vec<(NodeId, DiskImage)>,
-    /// Whether nodes restart with the topology file that the cluster shows.
-    has_cluster_id: bool,
     /// How often the operator follows advice that accepts a loss.
     acceptance_probability: f64,
 }
@@ -75,7 +73,6 @@ impl Scenario {
             self.clients.cluster.set_cluster_id(node, cluster_id);
         }
         let mut recovery = Recovery {
-            has_cluster_id: cluster_id.is_some(),
             home,
             candidates: self.clients.cluster.genesis.get_candidates(home).to_vec(),
             partition: None,
@@ -300,13 +297,8 @@ impl Recovery<'_> {
     /// Starts `node` on a disk of another installation with a later catalog, and then on its own.
     async fn try_foreign_disk(&mut self, node: NodeId) -> Result<(), String> {
         let (topology, seed) = (self.scenario.topology.clone(), self.scenario.random.random());
-        // Without `cluster_id`, an empty disk joins any neighbour that has the same credentials.
-        let has_other_credentials = !self.has_cluster_id && !self.removed_disks.is_empty();
-        let configure = move |config: &mut NodeConfig| {
-            config.authority_fingerprint = has_other_credentials.into();
-        };
         let create_image = async {
-            let installation = TestCluster::start_with(topology, "", seed, configure).await?;
+            let installation = TestCluster::start(topology, "", seed).await?;
             for index in 0..FOREIGN_TABLE_COUNT {
                 installation.run_sql(node, &format!("CREATE TABLE t{index} (id INTEGER)")).await?;
             }

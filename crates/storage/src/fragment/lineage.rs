@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cutwise_transport::IncarnationId;
 use cutwise_types::{Position, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,17 @@ impl Lineage {
             own.last_sequence >= last.last_sequence
                 && !self.has_conflict(last.number << ROW_COUNTER_BITS, last.id)
         })
+    }
+
+    pub fn get_last_incarnation(&self) -> Option<IncarnationId> {
+        let last = self.incarnations.last()?;
+        Some(IncarnationId { number: last.number, checksum: last.id? })
+    }
+
+    /// Whether this history has `incarnation`, and another one after it.
+    pub fn has_successor(&self, incarnation: IncarnationId) -> bool {
+        let mut earlier = self.incarnations.iter().rev().skip(1);
+        earlier.any(|own| (own.number, own.id) == (incarnation.number, Some(incarnation.checksum)))
     }
 
     fn find_incarnation(&self, number: u64) -> Option<&Incarnation> {

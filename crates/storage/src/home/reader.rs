@@ -64,7 +64,7 @@ fn list_in_doubt_positions(state: &CopyState, tables: &[TableId]) -> Vec<Positio
             && pending.entry.changes_any_table(tables)
             && pending
                 .send_stopwatch
-                .is_some_and(|stopwatch| stopwatch.get_elapsed_time() >= max_age)
+                .is_some_and(|stopwatch| stopwatch.get_max_elapsed_time() >= max_age)
     });
     in_doubt.map(|pending| pending.position).collect()
 }

@@ -40,6 +40,8 @@ pub(crate) enum HomePhase {
 #[derive(Default)]
 pub(crate) struct HomeState {
     phase: HomePhase,
+    /// Whether a candidate may have an incarnation of this process that follows the confirmed one.
+    has_unconfirmed_incarnation: bool,
     /// The candidates whose acknowledgements count, in the order of preference.
     pub peers: Vec<Peer>,
     /// Why the home starts no incarnation although it has polled all candidates.
@@ -103,6 +105,12 @@ impl Peer {
 impl HomeState {
     pub fn get_phase(&self) -> HomePhase {
         self.phase
+    }
+
+    /// Whether the last confirmed incarnation is the last one that this process began.
+    pub fn is_in_last_incarnation(&self) -> bool {
+        matches!(self.phase, HomePhase::Active | HomePhase::Suspended)
+            && !self.has_unconfirmed_incarnation
     }
 
     pub fn find_peer(&self, node: NodeId) -> Option<&Peer> {
@@ -186,6 +194,7 @@ impl CopyState {
         let incarnation =
             min_incarnation.max(self.get_last_position().max(watermark).incarnation + 1);
         let home = self.get_home_mut();
+        home.has_unconfirmed_incarnation = true;
         home.phase = match home.phase {
             HomePhase::Recovering => HomePhase::Starting,
             HomePhase::Suspended => HomePhase::Resuming,
@@ -330,6 +339,7 @@ impl CopyState {
                 let candidates = self.fragment.candidates.clone();
                 let home = self.get_home_mut();
                 home.phase = HomePhase::Active;
+                home.has_unconfirmed_incarnation = false;
                 // A new candidate knows nothing of the untracked fences of an old one.
                 home.inherited_untracked_expiry = home.find_untracked_expiry(position);
                 home.set_peers(&candidates);

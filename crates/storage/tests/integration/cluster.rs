@@ -137,6 +137,7 @@ impl Cluster {
                 handovers: BTreeMap::new(),
                 lost_nodes: Default::default(),
                 leaving_nodes: Default::default(),
+                joining_nodes: Default::default(),
                 possible_losses: BTreeMap::new(),
                 candidates: Arc::new((0..node_count).map(list_candidates).collect()),
                 seals: BTreeMap::new(),

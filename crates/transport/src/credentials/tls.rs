@@ -27,6 +27,7 @@ pub fn create_crypto_provider() -> Arc<CryptoProvider> {
 }
 
 /// The authority's certificate, and the certificates that it revoked.
+#[derive(Clone)]
 pub struct TrustStore {
     path: PathBuf,
     roots: Arc<RootCertStore>,
@@ -67,12 +68,13 @@ impl TrustStore {
 }
 
 /// One node's key and certificate, and the authority that it trusts.
+#[derive(Clone)]
 pub struct NodeCredentials {
     directory: PathBuf,
     trust_store: TrustStore,
     certificate_pem: String,
     certificate: CertificateDer<'static>,
-    key: PrivateKeyDer<'static>,
+    key: Arc<PrivateKeyDer<'static>>,
 }
 
 fn read_pem_file<T: PemObject>(path: &Path) -> Result<T> {
@@ -88,8 +90,17 @@ impl NodeCredentials {
             trust_store: TrustStore::load(&node_directory.join(AUTHORITY_CERTIFICATE_FILE))?,
             certificate_pem: read_text_file(&certificate_path)?,
             certificate: read_pem_file(&certificate_path)?,
-            key: read_pem_file(&node_directory.join(NODE_KEY_FILE))?,
+            key: Arc::new(read_pem_file(&node_directory.join(NODE_KEY_FILE))?),
         })
+    }
+
+    /// Returns these credentials with the key and certificate that the files have now, if those
+    /// are new and of the same authority. Blocking.
+    pub(crate) fn load_new_key(&self) -> Option<Self> {
+        let next = Self::load(&self.directory).ok()?;
+        (next.certificate != self.certificate
+            && next.compute_authority_fingerprint() == self.compute_authority_fingerprint())
+        .then(|| Self { trust_store: self.trust_store.clone(), ..next })
     }
 
     /// Returns the node's certificate, which SCRAM channel binding hashes.

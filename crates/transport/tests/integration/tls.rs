@@ -117,7 +117,14 @@ async fn a_revoked_key_is_rejected_in_both_directions_and_its_replacement_is_acc
     let mut connectors = Vec::new();
     for is_revoked in [true, true, false] {
         create_cluster_credentials(directory.path(), &topology).unwrap();
-        connectors.push((bind_connector(directory.path(), "s001", 1).await, is_revoked));
+        // The holder of the key does not get the files of its replacement.
+        let copy = directory.path().join("copy");
+        let original = get_node_directory(directory.path(), "s001");
+        std::fs::rename(&original, &copy).unwrap();
+        let credentials = NodeCredentials::load(&copy).unwrap();
+        std::fs::rename(&copy, &original).unwrap();
+        let connector = TcpConnector::bind(NodeId(1), "127.0.0.1:0", &credentials).await.unwrap();
+        connectors.push((connector, is_revoked));
         if is_revoked {
             revoke_certificate(directory.path(), "s001").unwrap();
         }
@@ -134,6 +141,29 @@ async fn a_revoked_key_is_rejected_in_both_directions_and_its_replacement_is_acc
         connector.set_topology(&topology);
         let mut connection = connector.connect(NodeId(2)).await.unwrap();
         assert_eq!(connection.stream.read_u8().await.is_err(), is_revoked);
+    }
+}
+
+#[tokio::test]
+async fn a_running_node_connects_with_the_key_that_replaces_its_revoked_one() {
+    // The lower index dials.
+    for (revoked_index, other_index) in [(0, 1), (1, 0)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
+        create_cluster_credentials(directory.path(), &topology).unwrap();
+        let names = [revoked_index, other_index].map(|index| format!("s00{index}"));
+        let revoked = bind_connector(directory.path(), &names[0], revoked_index).await;
+        revoke_certificate(directory.path(), &names[0]).unwrap();
+        create_cluster_credentials(directory.path(), &topology).unwrap();
+        let other = bind_connector(directory.path(), &names[1], other_index).await;
+        topology.set_address(NodeId(revoked_index), revoked.get_local_address().to_string());
+        topology.set_address(NodeId(other_index), other.get_local_address().to_string());
+        let topology = Arc::new(topology);
+        let _revoked_mesh = start_mesh(revoked_index, &topology, revoked);
+        let mut link_states = start_mesh(other_index, &topology, other).watch_link_state();
+        let connection = link_states.wait_for(|state| state.get_reachable_nodes().len() == 2);
+        let result = tokio::time::timeout(std::time::Duration::from_secs(30), connection).await;
+        assert!(result.is_ok(), "the link of {} stays down", names[0]);
     }
 }
 

@@ -1,0 +1,117 @@
+//! Decides whether a node without a cluster id adopts that of a neighbour.
+//!
+//! The neighbour may run on a leftover directory of another installation. Such a node is alone with its
+//! id, so a node adopts only an id that at least half of the catalog's voters are known to have.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use cutwise_types::{Error, NodeId, Result, SqlState};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::Instant;
+
+use crate::{ClusterId, ClusterIdentity, Mesh};
+
+/// A running neighbour without a link repeats its report several times within this time.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The voters that a node reaches, and that therefore have its cluster id.
+#[derive(Clone, Copy)]
+pub(crate) struct VoterReport {
+    voter_count: u32,
+    /// One bit for each voter, in ascending order.
+    reached_mask: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct ClusterEvidence {
+    /// Whether this process has reached a majority of the voters, or has adopted its id.
+    pub is_id_proven: bool,
+    /// The last report of each neighbour whose id this node has not adopted.
+    reports: BTreeMap<NodeId, (ClusterId, VoterReport, Instant)>,
+}
+
+impl VoterReport {
+    pub fn to_bytes(self) -> Vec<u8> {
+        [self.voter_count, self.reached_mask].map(u32::to_le_bytes).concat()
+    }
+
+    pub async fn read_from(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        Ok(Self {
+            voter_count: stream.read_u32_le().await?,
+            reached_mask: stream.read_u32_le().await?,
+        })
+    }
+
+    fn has_majority(self) -> bool {
+        2 * self.reached_mask.count_ones() > self.voter_count
+    }
+}
+
+impl ClusterEvidence {
+    fn iterate_reports(&self) -> impl Iterator<Item = (NodeId, ClusterId, VoterReport)> {
+        let reports = self.reports.iter().filter(|(_, (.., time))| time.elapsed() < REPORT_TIMEOUT);
+        reports.map(|(&neighbour, &(id, report, _))| (neighbour, id, report))
+    }
+}
+
+impl Mesh {
+    /// Returns a neighbour whose cluster id too few voters are known to have, if this node has none.
+    pub fn find_unproven_cluster(&self) -> Option<(NodeId, ClusterId)> {
+        let report = self.shared.cluster_evidence.lock().iterate_reports().next();
+        let report = report.filter(|_| self.get_identity() == ClusterIdentity::Unknown);
+        report.map(|(neighbour, id, _)| (neighbour, id))
+    }
+
+    pub(crate) fn create_voter_report(&self) -> VoterReport {
+        let voters =
+            self.shared.topology_update.lock().as_ref().map(|update| update.voters.clone());
+        let (voters, is_id_proven) =
+            (voters.unwrap_or_default(), self.shared.cluster_evidence.lock().is_id_proven);
+        let bits = voters.iter().map(|voter| u32::from(is_id_proven || self.is_reachable(voter)));
+        let reached_mask = bits.fold(0, |mask, bit| mask << 1 | bit);
+        VoterReport { voter_count: voters.len() as u32, reached_mask }
+    }
+
+    /// Fails unless this node has the `identity` of `peer`, or can adopt it.
+    pub(crate) fn merge_peer_identity(
+        &self,
+        peer: NodeId,
+        identity: ClusterIdentity,
+        report: VoterReport,
+    ) -> Result<()> {
+        self.shared.cluster_evidence.lock().reports.remove(&peer);
+        if let (ClusterIdentity::Unknown, ClusterIdentity::Confirmed(id)) =
+            (self.get_identity(), identity)
+            && !report.has_majority()
+        {
+            let voter_count = report.voter_count.max(self.create_voter_report().voter_count);
+            let mut evidence = self.shared.cluster_evidence.lock();
+            evidence.reports.insert(peer, (id, report, Instant::now()));
+            // This node may be the only connection between its neighbours.
+            let reports = evidence.iterate_reports().filter(|&(_, other_id, _)| other_id == id);
+            let reached_count =
+                reports.fold(0, |mask, (.., report)| mask | report.reached_mask).count_ones();
+            if 2 * reached_count < voter_count.max(1) {
+                let message = format!(
+                    "the peer belongs to cluster {id}, but only {reached_count} of {voter_count} \
+                     catalog voters are known to, and this node's topology file has no cluster_id"
+                );
+                return Err(Error::new(SqlState::CONFIGURATION_ERROR, message));
+            }
+        }
+        self.merge_identity(identity)
+    }
+}
+
+/// Keeps the proof of this node's id through later partitions.
+pub(crate) async fn record_first_majority(mesh: Mesh) {
+    let mut link_states = mesh.watch_link_state();
+    while link_states.changed().await.is_ok() {
+        if mesh.create_voter_report().has_majority() {
+            mesh.shared.cluster_evidence.lock().is_id_proven = true;
+            return;
+        }
+    }
+}
