@@ -110,6 +110,7 @@ impl Session {
     ) -> Result<()> {
         let (drained_nodes, summaries) = self.confirm_locks(redefinitions, version).await?;
         for &table in &redefinitions.copied_tables {
+            self.check_copied_homes_are_complete(table)?;
             self.check_copied_rows(table, &drained_nodes, &summaries).await?;
         }
         let changed = self.get_catalog();
@@ -118,6 +119,26 @@ impl Session {
             self.validate_primary_key(table, &table.primary_key).await?;
         }
         Ok(())
+    }
+
+    /// Fails if the transaction drops `table`, and has copied a fragment of it that may lack writes. A
+    /// returning disk keeps no rows of a dropped table.
+    fn check_copied_homes_are_complete(&self, table: TableId) -> Result<()> {
+        let catalog = self.node.catalog.get_snapshot();
+        let is_copied =
+            |&home: &NodeId| self.transaction.read_fragments.contains_key(&(table, home));
+        let home = catalog.list_incomplete_homes().iter().find(is_copied);
+        let Some(home) = home.filter(|_| self.get_catalog().get_table_by_id(table).is_none())
+        else {
+            return Ok(());
+        };
+        let name = catalog.topology.get_name(home);
+        let message = format!(
+            "the copied rows of node {name} may lack acknowledged writes, which the DROP would \
+             discard; start the lost nodes with their data directories, or if those are gone, run \
+             `cutwise recover --acknowledge-loss {name}`"
+        );
+        Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
     }
 
     /// Fails with 40001 unless `table` has the rows that the transaction has read. `summaries` describes

@@ -525,6 +525,21 @@ async fn lost_deletions_of_many_rows_are_reported() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn rebuild_is_refused_while_a_returning_disk_may_have_rows_of_its_table() {
+    let cluster = start_grid().await;
+    lose_write(&cluster, "INSERT INTO events VALUES (5)").await;
+    let rebuild = "7: ALTER TABLE events RENAME TO old; CREATE TABLE events AS SELECT id FROM old; \
+                   DROP TABLE old";
+    check_script(&cluster, &format!("{rebuild} => 2BP01 --acknowledge-loss s004")).await;
+    return_node(&cluster, FIRST).await;
+    let script = format!(
+        "7: ALTER CLUSTER ACKNOWLEDGE LOSS 's004' => ALTER CLUSTER\n{rebuild} => DROP TABLE"
+    );
+    check_script(&cluster, &script).await;
+    assert_eq!(read_diverged_tables(&cluster).await, [["5|1"]]);
+}
+
 fn list_diverged_files(cluster: &TestCluster, node: NodeId, suffix: &str) -> Vec<String> {
     let mut names = cluster.get_disk(node).list_files().unwrap();
     names.retain(|name| name.starts_with("diverged-") && name.ends_with(suffix));
