@@ -332,6 +332,10 @@ impl Session {
                 let topology = &self.bound_catalog.topology;
                 self.notices.extend(self.node_selection.describe_omitted_nodes(topology));
             }
+            // A routed statement starts again only with its transaction.
+            self.is_binding_outdated |=
+                outcome.as_ref().is_err_and(cutwise_expression::select_portable_functions)
+                    && self.transaction.routed.is_none();
             match self.node_selection.get_next_excluded_homes() {
                 _ if restart_count >= MAX_RESTART_COUNT => return outcome,
                 Some(homes) => self.excluded_homes = homes,

@@ -7,6 +7,7 @@ mod connections;
 mod copy_targets;
 mod credentials;
 mod deep_statements;
+mod float_libraries;
 mod harness;
 mod lifecycle;
 mod node_files;

@@ -17,6 +17,7 @@ use super::numeric_math::{
     compute_power, compute_square_root, create_negative_root_error, select_root_scale,
 };
 use crate::MathFunction::{self, *};
+use crate::float_library::get_portable_function;
 use crate::resources::record_work;
 
 /// The largest number whose factorial fits a numeric.
@@ -34,10 +35,12 @@ pub fn apply_math(function: MathFunction, call: &Call<'_>, values: &[Value]) -> 
                 .transpose()?
         }
         (Power, [Value::Float(base), Value::Float(exponent)]) => {
-            Some(compute_float_power(*base, *exponent)?)
+            Some(compute_float_power(*base, *exponent, call.is_portable)?)
         }
-        (Atan2, [Value::Float(y), Value::Float(x)]) => Some(Value::Float(y.atan2(*x))),
-        (_, [Value::Float(value)]) => apply_to_float(function, *value)?,
+        (Atan2, [Value::Float(y), Value::Float(x)]) => {
+            Some(Value::Float(if call.is_portable { libm::atan2(*y, *x) } else { y.atan2(*x) }))
+        }
+        (_, [Value::Float(value)]) => apply_to_float(function, *value, call.is_portable)?,
         (Factorial, [Value::Integer(value)]) => Some(compute_factorial(*value)?),
         (Abs, [Value::Integer(value)]) => {
             Some(check_integer(value.checked_abs(), call.result_type)?)
@@ -85,12 +88,13 @@ pub fn get_float_function(function: MathFunction) -> Option<fn(f64) -> f64> {
     })
 }
 
-fn apply_to_float(function: MathFunction, value: f64) -> Result<Option<Value>> {
+fn apply_to_float(function: MathFunction, value: f64, is_portable: bool) -> Result<Option<Value>> {
     if matches!(function, Ln | Log) {
         check_logarithm_argument(value == 0.0, value < 0.0)?;
     }
     let result = match (function, get_float_function(function)) {
         (Sqrt, _) if value < 0.0 => return Err(create_negative_root_error()),
+        _ if is_portable && let Some(compute) = get_portable_function(function) => compute(value),
         (Cbrt, _) => compute_cube_root(value)?,
         (_, Some(compute)) => compute(value),
         _ => return Ok(None),
@@ -119,13 +123,14 @@ pub fn compute_cube_root(value: f64) -> Result<f64> {
     Ok(function(value))
 }
 
-fn compute_float_power(base: f64, exponent: f64) -> Result<Value> {
+fn compute_float_power(base: f64, exponent: f64, is_portable: bool) -> Result<Value> {
     check_power_arguments(
         base == 0.0 && exponent < 0.0,
         base < 0.0 && exponent.floor() < exponent,
     )?;
     let has_infinity = base.is_infinite() || exponent.is_infinite();
-    check_float(base.powf(exponent), &DataType::Double, has_infinity, has_infinity || base == 0.0)
+    let power = if is_portable { libm::pow(base, exponent) } else { base.powf(exponent) };
+    check_float(power, &DataType::Double, has_infinity, has_infinity || base == 0.0)
 }
 
 fn apply_to_integers(

@@ -33,6 +33,8 @@ pub struct Call<'a> {
     pub function: Function,
     pub arguments: &'a [Expr],
     pub result_type: &'a DataType,
+    /// Whether a floating-point function avoids the C library.
+    pub is_portable: bool,
 
     /// The last argument of a [`Function::Zoned`].
     zone: OnceCell<Result<TimeZone>>,
@@ -40,7 +42,7 @@ pub struct Call<'a> {
 
 impl<'a> Call<'a> {
     pub fn new(function: Function, arguments: &'a [Expr], result_type: &'a DataType) -> Self {
-        Self { function, arguments, result_type, zone: OnceCell::new() }
+        Self { function, arguments, result_type, is_portable: false, zone: OnceCell::new() }
     }
 
     pub fn get_argument_type(&self, index: usize) -> &DataType {

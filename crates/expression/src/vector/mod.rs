@@ -160,7 +160,7 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
             )?
         }
         (Negate, [Datum::Column(column)]) => arithmetic::compute_unary(call, &column.data)?,
-        (Math(function), _) => {
+        (Math(function), _) if !call.is_portable => {
             numeric::round_numerics(function, inputs, row_count).or_else(|| match inputs {
                 [Datum::Column(column)] => arithmetic::compute_unary(call, &column.data),
                 [left, right] => arithmetic::compute_binary_math(function, left, right),
