@@ -86,16 +86,13 @@ impl Catalog {
         let stored = stored.filter(|stored| {
             stored.version > GENESIS_VERSION || identity != ClusterIdentity::Unknown
         });
-        let seed_record: Option<SeedRecord> = match (&stored, &stored_identity) {
-            (None, None) => seed_file.read_value().await?,
-            _ => None,
-        };
+        let seed_record: Option<SeedRecord> = seed_file.read_value().await?;
         let node_name = genesis.topology.get_name(mesh.get_node()).to_owned();
         check_owner(
             stored_identity.as_ref().and_then(|stored| stored.node_name.as_deref()),
             &node_name,
         )?;
-        if let Some(record) = &seed_record {
+        if let (Some(record), None, None) = (&seed_record, &stored, &stored_identity) {
             check_owner(Some(&record.node_name), &node_name)?;
             record.check_catalog(&genesis)?;
         }

@@ -65,7 +65,6 @@ pub(crate) struct History {
     /// Whether `snapshot` is known to be a version of a cluster's catalog. Until then it is only what
     /// this node's files say, so it is not stored, sent or served.
     is_established: watch::Sender<bool>,
-    /// It has been checked against `genesis`.
     seed_record: Option<SeedRecord>,
     seed_error: watch::Sender<Option<Error>>,
 }
@@ -157,6 +156,7 @@ impl History {
             return;
         }
         match previous.apply_change(&change) {
+            Ok(next) if !self.check_seeded_rows(&next) => return,
             Ok(next) => self.publish_snapshot(next),
             Err(error) => {
                 return tracing::error!(%error, base.version, "cannot apply a committed change");
@@ -179,12 +179,7 @@ impl History {
             && snapshot.version == current.version
             && snapshot.has_same_objects(&current);
         if snapshot.version > current.version || is_equivalent {
-            if !self.is_established()
-                && snapshot.genesis_fingerprint != self.genesis.genesis_fingerprint
-                && let Some(record) = &self.seed_record
-                && let Err(error) = record.check_catalog(snapshot)
-            {
-                self.seed_error.send_replace(Some(error));
+            if !self.check_seeded_rows(snapshot) {
                 return;
             }
             if self.is_established() {
@@ -196,6 +191,20 @@ impl History {
             self.is_established.send_replace(true);
             self.announce_to_neighbours();
         }
+    }
+
+    /// Returns false and sets the seed error if `snapshot` would misread the seeded rows. The genesis
+    /// has been checked already, and DDL includes this node's rows once it has started.
+    fn check_seeded_rows(&self, snapshot: &CatalogSnapshot) -> bool {
+        let needs_check = snapshot.unstarted_nodes.contains(self.mesh.get_node())
+            || !self.is_established()
+                && snapshot.genesis_fingerprint != self.genesis.genesis_fingerprint;
+        let record = self.seed_record.as_ref().filter(|_| needs_check);
+        let Some(Err(error)) = record.map(|record| record.check_catalog(snapshot)) else {
+            return true;
+        };
+        self.seed_error.send_replace(Some(error));
+        false
     }
 
     fn publish_snapshot(&self, mut snapshot: CatalogSnapshot) {

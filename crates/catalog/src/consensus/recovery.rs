@@ -164,13 +164,18 @@ pub(super) async fn recover_state(
     let repairs = loop {
         // While nodes start, a reply is lost if its sender has no route to this node yet.
         let timeout = VOTER_CALL_TIMEOUT.min(FIRST_CALL_TIMEOUT + start_time.elapsed());
+        let has_changes = may_have_changes(history);
         let last_log_ids = state.poll_voters(history, timeout).await;
+        // The replies may precede the founding of the cluster.
+        if has_changes != may_have_changes(history) {
+            continue;
+        }
         let responders: NodeSet = last_log_ids.keys().copied().collect();
         let mut log_holders: NodeSet =
             responders.iter().filter(|voter| last_log_ids[voter].is_some()).collect();
         log_holders.extend(has_own_log.then_some(node));
         let has_too_few_logs = |voters: &NodeSet| {
-            may_have_changes(history) && 2 * voters.intersection(&log_holders).len() < voters.len()
+            has_changes && 2 * voters.intersection(&log_holders).len() < voters.len()
         };
         covered_voters.extend(responders.iter());
         let has_half =

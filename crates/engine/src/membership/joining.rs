@@ -45,7 +45,15 @@ pub(crate) async fn finish_joining(
         node.store.pin(new_node, &[], None).await?;
         let record =
             RecoveryChange::AddInitializedHomes(exempt_nodes.clone()).apply_to(node.get_id());
-        let changes = vec![record, CatalogChange::MarkStarted { node: new_node }];
+        let mut changes = vec![record, CatalogChange::MarkStarted { node: new_node }];
+        // These fail if DDL has changed a seeded table without this node.
+        for table in catalog.tables.values() {
+            let rows = node.store.get_local_snapshot(new_node, table.id);
+            if rows.is_none_or(|rows| rows.count_live_rows() > 0) {
+                changes
+                    .push(CatalogChange::ReplaceTable { old: table.clone(), new: table.clone() });
+            }
+        }
         node.catalog.propose(CatalogChange::Batch(changes)).await?;
     }
     confirm_catalog(node, &exempt_nodes).await?;

@@ -21,6 +21,8 @@ impl Controller {
         home: NodeId,
     ) -> Result<IsWaiting> {
         let change = match catalog.seals.get(&home) {
+            // Only the node itself can compare the catalog with the definitions of its seeded rows.
+            None if catalog.unstarted_nodes.contains(home) => return Ok(false),
             None if !self.is_down(catalog, home, OUTAGE_DELAY - SEAL_LEAD_TIME) => return Ok(true),
             None => {
                 // Candidates that cannot read the fragment together could not finish the seal.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwise_catalog::CatalogChange;
+use cutwise_catalog::{CatalogChange, SeedRecord, SeededFragment};
 use cutwise_engine::TestCluster;
 use cutwise_storage::{Disk, FragmentSeeder};
 use cutwise_types::{Batch, NodeId, Value};
@@ -196,4 +196,31 @@ async fn queries_leave_out_a_joining_node_that_has_no_mark_and_has_never_run() {
     cluster.start_joining_node(NEW_NODE).await.unwrap();
     sleep(5 * SECOND).await;
     check_script(&cluster, "3: SELECT id FROM events => [a]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unstarted_node_refuses_ddl_that_left_out_its_seeded_rows() {
+    for ddl in [
+        "ALTER TABLE events ADD PRIMARY KEY (id)",
+        "DROP TABLE events; CREATE TABLE events (id TEXT)",
+    ] {
+        let cluster = add_seeded_node(&NEW_PAIR).await;
+        cluster.start_joining_node(NEW_NODE).await.unwrap();
+        sleep(5 * SECOND).await;
+        cluster.crash_node(NEW_NODE);
+        let (node_name, table) = ("s006".to_owned(), cluster.genesis.tables["events"].clone());
+        let fragments =
+            vec![SeededFragment { home: NEW_NODE, home_name: node_name.clone(), table }];
+        SeedRecord { node_name, fragments }.write_file(&*cluster.get_disk(NEW_NODE)).unwrap();
+        cluster.run_sql(NodeId(0), ddl).await.unwrap();
+        for node in [NEW_NODE, NodeId(7)] {
+            cluster.start_joining_node(node).await.unwrap();
+        }
+        sleep(10 * SECOND).await;
+        let catalog = cluster.get_node(NEW_NODE).unwrap().catalog;
+        let error = timeout(SECOND, catalog.wait_for_seed_error()).await.expect(ddl);
+        assert!(error.message.contains("another position or definition"), "{error}");
+        let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot();
+        assert!(catalog.unstarted_nodes.contains(NEW_NODE));
+    }
 }
