@@ -11,10 +11,11 @@ use cutwise_execution::{
     are_definitions_current, is_binding_valid,
 };
 use cutwise_operators::{LocalContext, execute_local};
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{Reservation, run_compute};
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::Query;
-use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId, Value};
+use parking_lot::Mutex;
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::loss_warnings::list_scanned_homes;
@@ -27,6 +28,8 @@ use crate::{Node, ResultSet, Session, StatementResult};
 const MAX_INLINE_ROW_COUNT: usize = 1000;
 /// Bounds the rows times the columns of the temporary and uncommitted tables in one plan.
 const MAX_INLINED_VALUE_COUNT: usize = 1 << 22;
+/// How often planning and execution copy such rows. A measured peak was 430 bytes for each integer.
+const INLINED_ROW_COPY_COUNT: usize = 6;
 /// Stands for no limit, and still leaves room for arithmetic on instants.
 const UNLIMITED_TIME: Duration = Duration::from_secs(365 * 86_400);
 
@@ -304,7 +307,8 @@ impl Session {
         }
         let context = self.build_local_context(&tables, &BTreeMap::new())?;
         let _cancellation = CancelOnDrop(context.is_cancelled.clone());
-        run_compute(move || inline_scans(plan, &context, &mut 0)).await
+        let reservations = self.inlined_row_memory.clone();
+        run_compute(move || inline_scans(plan, &context, &mut 0, &reservations)).await
     }
 }
 
@@ -312,8 +316,14 @@ fn reads_committed_table(plan: &Plan) -> bool {
     plan.list_scans().iter().any(|scan| scan.table < FIRST_PROVISIONAL_TABLE_ID)
 }
 
-/// Replaces the scans of the tables of `context` with their rows, and adds to `value_count`.
-fn inline_scans(plan: Plan, context: &LocalContext, value_count: &mut usize) -> Result<Plan> {
+/// Replaces the scans of the tables of `context` with their rows, and adds to `value_count` and
+/// `reservations`.
+fn inline_scans(
+    plan: Plan,
+    context: &LocalContext,
+    value_count: &mut usize,
+    reservations: &Mutex<Vec<Reservation>>,
+) -> Result<Plan> {
     match &plan {
         Plan::Scan(scan) if context.tables.contains_key(&scan.table) => {
             let relation = execute_local(&plan, context)?;
@@ -325,6 +335,14 @@ fn inline_scans(plan: Plan, context: &LocalContext, value_count: &mut usize) -> 
                 );
                 return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
             }
+            let row_bytes = size_of::<Vec<Value>>() + size_of::<Value>() * relation.fields.len();
+            let byte_count =
+                row_bytes * relation.row_count() + relation.batch.count_referenced_bytes();
+            let reservation = context.resources.memory.reserve(byte_count * INLINED_ROW_COPY_COUNT);
+            let reservation = reservation.map_err(|error| {
+                error.add_context("cannot send a temporary or uncommitted table; store its rows in a permanent one")
+            })?;
+            reservations.lock().push(reservation);
             Ok(Plan::Values { fields: relation.fields, rows: relation.batch.to_rows() })
         }
         Plan::Marginals(marginals)
@@ -334,7 +352,7 @@ fn inline_scans(plan: Plan, context: &LocalContext, value_count: &mut usize) -> 
         {
             Err(Error::unsupported("marginals over a temporary or uncommitted table"))
         }
-        _ => plan.try_map_children(|child| inline_scans(child, context, value_count)),
+        _ => plan.try_map_children(|child| inline_scans(child, context, value_count, reservations)),
     }
 }
 

@@ -78,6 +78,8 @@ pub struct Session {
     pub(crate) routed_binding: Option<Binding>,
     /// Whether the current statement is the only write of an implicit transaction.
     pub(crate) is_whole_transaction: bool,
+    /// The memory of the temporary and uncommitted rows in the current statement's plan.
+    pub(crate) inlined_row_memory: Arc<Mutex<Vec<cutwise_runtime::Reservation>>>,
     pub(crate) cluster_change: ClusterChangeProgress,
     statement_deadline: Option<Instant>,
     /// The activity of other nodes that the current statement reads.
@@ -115,6 +117,7 @@ impl Session {
             is_binding_outdated: false,
             routed_binding: None,
             is_whole_transaction: false,
+            inlined_row_memory: Arc::default(),
             cluster_change: ClusterChangeProgress::NotProposed,
             statement_deadline: None,
             requested_activity: Arc::default(),
@@ -285,7 +288,9 @@ impl Session {
     ) -> Result<Outcome> {
         let interruption = self.wait_for_interruption();
         let execution = self.bind_and_execute(command, parameters, is_retry);
-        let mut outcome = match run_until_interrupted(interruption, Box::pin(execution)).await {
+        let outcome = run_until_interrupted(interruption, Box::pin(execution)).await;
+        self.inlined_row_memory = Arc::default();
+        let mut outcome = match outcome {
             Err(error) => return Err(self.confirm_retry_error(error).await),
             Ok(outcome) => outcome,
         };
@@ -343,6 +348,7 @@ impl Session {
                 None => return outcome,
             }
             self.transaction.remaining_read_count = remaining_read_count;
+            self.inlined_row_memory = Arc::default();
             restart_count += 1;
         }
     }

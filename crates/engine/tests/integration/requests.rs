@@ -215,3 +215,17 @@ async fn savepoints_count_against_the_memory_limit() {
     session.run_sql("ROLLBACK").await.unwrap();
     assert!(memory.get_used_bytes() < initial_bytes);
 }
+
+#[tokio::test(start_paused = true)]
+async fn temporary_rows_in_a_plan_count_against_the_memory_limit() {
+    let cluster = start_cluster().await;
+    let memory = cluster.get_node(NodeId(1)).unwrap().resources.memory.clone();
+    let mut session = cluster.open_session(NodeId(1));
+    let creation = "CREATE TEMPORARY TABLE ids AS SELECT generate_series(1, 100000) AS id";
+    session.run_sql(creation).await.unwrap();
+    let _other_use =
+        memory.reserve(memory.get_limit_bytes() - memory.get_used_bytes() - (24 << 20)).unwrap();
+    let error =
+        session.run_sql("SELECT count(*) FROM counters JOIN ids USING (id)").await.unwrap_err();
+    assert!(error.state.as_str() == "53200" && error.message.contains("temporary"), "{error}");
+}

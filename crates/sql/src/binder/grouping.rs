@@ -459,12 +459,22 @@ fn replace_keys(keys: GroupKeys, outputs: &mut [&mut Expr], level: &mut Level) -
         keys.replace_in(expr, is_in_subquery);
         columns.extend(expr.get_columns());
     };
-    for output in outputs {
-        // A whole output is its key, even if that simplifies to a literal.
-        if let Some(column) = keys.find_column(|key| key == *output && !key.is_constant()) {
-            **output = column;
+    // A whole output or window key is its group key, even if that simplifies to a literal.
+    let replace_whole = |expr: &mut Expr| {
+        if let Some(column) = keys.find_column(|key| key == expr && !key.is_constant()) {
+            *expr = column;
         }
+    };
+    for output in outputs {
+        replace_whole(output);
         rewrite(output, false);
+    }
+    for plan in &mut level.windows {
+        if let Plan::Window(window) = plan {
+            let sort_keys = window.order_by.iter_mut().chain(&mut window.tie_breakers);
+            let sort_exprs = sort_keys.map(|key| &mut key.expr);
+            window.partition_by.iter_mut().chain(sort_exprs).for_each(replace_whole);
+        }
     }
     level.arrays.iter_mut().for_each(|(_, array)| rewrite(array, false));
     let mut plans = Vec::from_iter(level.windows.iter_mut().map(|window| (window, false)));

@@ -10,7 +10,7 @@ use super::constraints::transfer_constraints;
 use crate::plan_factory::PlanFactory;
 use crate::predicate::{
     ColumnSet, apply_filters, build_conjunction, derive_implied_predicate, match_join_key,
-    negate_if, references_only, simplify_predicate, take_join_conditions,
+    negate_if, references_any, references_only, simplify_predicate, take_join_conditions,
 };
 use crate::properties::get_column_set;
 use crate::substitution::extract_substituted;
@@ -28,7 +28,7 @@ pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, factory: &mut PlanFac
         Plan::Join(join) => return push_into_join(*join, predicates, factory),
         Plan::Let { id, value, body } => {
             let mut body = push_filters(*body, predicates, factory);
-            let common = extract_common_filters(&mut body, id, &value.get_column_ids());
+            let common = extract_common_filters(&mut body, id, &value);
             let value = Box::new(push_filters(*value, common, factory));
             return Plan::Let { id, value, body: Box::new(body) };
         }
@@ -80,13 +80,9 @@ fn find_splittable_keys(window: &Window) -> ColumnSet {
 }
 
 /// Removes the conjuncts that filter every reference to `relation` in `body`, and returns them over
-/// the relation's columns `value_ids`. One that can fail stays, so it sees only the relation's rows.
-/// So does one that distinguishes equal values, which could remove a part of a group.
-fn extract_common_filters(
-    body: &mut Plan,
-    relation: RelationId,
-    value_ids: &[ColumnId],
-) -> Vec<Expr> {
+/// the columns of its `value`. One that depends on its position stays, so it sees only the relation's rows.
+fn extract_common_filters(body: &mut Plan, relation: RelationId, value: &Plan) -> Vec<Expr> {
+    let (value_ids, movable_columns) = (value.get_column_ids(), find_movable_columns(value));
     let is_reference = |plan: &Plan| matches!(plan, Plan::Reference { id, .. } if *id == relation);
     let translate_conjunct = |reference: &Plan, mut conjunct: Expr| {
         let new_ids = reference.get_column_ids().into_iter().zip(value_ids.iter().copied());
@@ -105,9 +101,8 @@ fn extract_common_filters(
     let all_filters = filters.clone();
     let mut common = filters.pop().unwrap_or_default();
     common.retain(|conjunct| {
-        !conjunct.can_fail()
-            && !conjunct.can_hit_limit()
-            && !distinguishes_equal_values(conjunct)
+        !depends_on_position(conjunct)
+            && references_only(conjunct, &movable_columns)
             && filters.iter().all(|other| other.contains(conjunct))
     });
     *body = std::mem::take(body).rewrite_bottom_up(&mut |operator| match operator {
@@ -119,8 +114,44 @@ fn extract_common_filters(
         }
         _ => operator,
     });
-    let implied = derive_column_filters(all_filters, &common, value_ids);
+    let implied = derive_column_filters(all_filters, &common, &movable_columns);
     [common, implied].concat()
+}
+
+/// Whether evaluating `expr` earlier could fail on a discarded row, or remove a part of a group.
+fn depends_on_position(expr: &Expr) -> bool {
+    expr.can_fail() || expr.can_hit_limit() || distinguishes_equal_values(expr)
+}
+
+/// Returns the columns of `plan` that a filter may replace with their definitions at any depth.
+fn find_movable_columns(plan: &Plan) -> ColumnSet {
+    let mut fixed_columns = ColumnSet::new();
+    collect_fixed_columns(plan, &mut fixed_columns);
+    &get_column_set(plan) - &fixed_columns
+}
+
+fn collect_fixed_columns(plan: &Plan, fixed_columns: &mut ColumnSet) {
+    plan.list_children().into_iter().for_each(|child| collect_fixed_columns(child, fixed_columns));
+    let definitions = match plan {
+        Plan::Project { columns, .. } => columns,
+        Plan::Aggregate(aggregate) => &aggregate.group_by,
+        Plan::UnionAll { inputs, fields } => {
+            for (field, id) in
+                inputs.iter().flat_map(|input| fields.iter().zip(input.get_column_ids()))
+            {
+                if fixed_columns.contains(&id) {
+                    fixed_columns.insert(field.id);
+                }
+            }
+            return;
+        }
+        _ => return,
+    };
+    for (id, expr) in definitions {
+        if depends_on_position(expr) || references_any(expr, fixed_columns) {
+            fixed_columns.insert(*id);
+        }
+    }
 }
 
 /// Returns what the disjunction of the references' `filters` implies about each of `columns`, beyond
@@ -128,7 +159,7 @@ fn extract_common_filters(
 fn derive_column_filters(
     filters: Vec<Vec<Expr>>,
     common: &[Expr],
-    columns: &[ColumnId],
+    columns: &ColumnSet,
 ) -> Vec<Expr> {
     let is_safe = |conjunct: &Expr| {
         !common.contains(conjunct)
