@@ -13,3 +13,6 @@
 
 **Test:** `crates/differential/tests/slt/parameter_clause_order.slt`. Before the fix, 7 of its statements differed from
 PostgreSQL on running nodes.
+
+The independent tester of the fix, a model, found that `LIMIT` was still bound before `OFFSET`, so that `LIMIT $2 - $1 OFFSET $1` gave
+`42725`. They are swapped, and the test file has that query.

@@ -18,3 +18,9 @@ fn known_bug_shared_window_array() {
 fn known_bug_group_key_in_an_inlined_operator() {
     assert_file_passes("inlined_group_key");
 }
+
+#[test]
+#[should_panic(expected = "query result mismatch")]
+fn known_bug_sum_of_negative_zero_over_a_join() {
+    assert_file_passes("negative_zero_over_join");
+}

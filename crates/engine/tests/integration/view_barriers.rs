@@ -149,3 +149,23 @@ async fn results_and_errors_do_not_depend_on_omitted_rows() {
     }
     assert!(records[0].contains('0') && records[0] == records[1], "{records:?}");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "hidden")]
+async fn known_bug_join_inside_a_view_casts_an_omitted_row() {
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    for statement in [
+        "CREATE TABLE pairs AS SELECT unnest(ARRAY[1, 9]) AS number",
+        "CREATE TABLE regions AS SELECT 'r' || n AS name FROM generate_series(1, 500) n",
+        "CREATE TABLE people AS SELECT 1 AS id, 'r1' AS region, '1' AS note",
+        "INSERT INTO people SELECT 9, 'south', 'hidden' FROM generate_series(1, 50)",
+        "ANALYZE",
+        "CREATE VIEW north AS SELECT id, note::int AS x FROM people JOIN regions ON name = region",
+        "CREATE VIEW joined AS SELECT north.* FROM north JOIN pairs ON number = x",
+        "CREATE ROLE clerk NOACCESS PASSWORD 'first'; GRANT SELECT ON joined TO clerk",
+    ] {
+        cluster.run_sql(NodeId(0), statement).await.unwrap();
+    }
+    let mut session = cluster.get_node(NodeId(0)).unwrap().open_session("clerk");
+    assert_eq!(run_statement(&mut session, "TABLE joined").await, "[1|1]");
+}

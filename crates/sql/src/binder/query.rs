@@ -121,8 +121,8 @@ impl Binder<'_> {
 
     fn bind_ordering<'a>(&mut self, query: &QueryClauses<'a>) -> Result<Ordering<'a>> {
         let mut ordering = Ordering::from_keys(query)?;
-        ordering.limit = self.bind_row_count(query.limit, "LIMIT")?;
         ordering.offset = self.bind_row_count(query.offset, "OFFSET")?.unwrap_or(0);
+        ordering.limit = self.bind_row_count(query.limit, "LIMIT")?;
         if let Some(fetch) = &query.fetch {
             if fetch.percent
                 || ordering.limit.is_some()
