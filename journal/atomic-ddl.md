@@ -46,3 +46,22 @@ check that follows an update's deletions reads only key columns, and compares no
 `ddl_histories` keeps the set of states that some serial order of each round's requests can reach, and filters it by reading every
 column. A statement in a block resolves its names at once, and takes effect at the commit. An error needs a concurrent commit or a
 model that rejects the request, so refusing everything does not pass.
+
+## The tests without their checks
+
+A scratch build disabled one check at a time, and ran `atomic_ddl`, `concurrent_ddl` and the model test.
+
+| Disabled | Bugs whose directed test failed | Model test |
+| --- | --- | --- |
+| Replay of a transaction's DDL on the current catalog | writes-1, 2 and 11, K17 | Failed |
+| Fingerprints of the expected relations | writes-5 | Failed |
+| Definitions of the written tables at commit | A write to a dropped column | Failed |
+| One commit point: the DDL commits first | K50 | Failed |
+| Validation under the lock | writes-4, K17, partitions-1 and 2 | Failed |
+| Confirmation by a name's users | partitions-1 and 2, K21 | Passed; it has no partitions |
+| Waiting for locked names | K21, rows visible before their column | Passed |
+| Check of the binding after a local pin | history-2 | Passed |
+| Widening of a bulk load | writes-3 | Passed, also with four more seeds whose load ran undisturbed |
+| A barrier's wait for unconfirmed writes | None | Passed |
+
+The test of writes-10 failed under none of these, nor when the DDL committed first and the rows found their table by name.

@@ -9,7 +9,8 @@
   table has its definition, so a query that stays on its side of a partition still succeeds.
 - **Rejected, by reasoning:** Requiring every node for a name that gains a home. A `DROP` and a later `CREATE` would need the old
   homes in the catalog, and one dead node would block the rebuild.
-- **Cost:** One quorum read for such a statement, unless it selects only the connected node. Not timed. It is refused if a
-  selected node has not reached a majority since its start and none is reachable.
+- **Regression:** The first version asked the selected nodes with `ConfirmNodeList`, which needs a majority since their start. The next
+  independent tester, a model, showed that one restart on a cut-off side then refused that side's queries. A reconciled node now answers.
+- **Cost:** One quorum read for such a statement, unless it selects only the connected node. Not timed. One more request on the wire.
 - **Test:** `atomic_ddl::cut_off_node_does_not_prune_a_rebuilt_table_by_its_old_homes` and
   `node_with_an_old_disk_does_not_deny_that_it_is_a_home`. Both failed before the fix.

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_catalog::{CatalogSnapshot, PreparedTransaction, TransactionStep};
-use cutwise_types::Result;
+use cutwise_catalog::{CatalogChange, CatalogSnapshot, PreparedTransaction, TransactionStep};
+use cutwise_types::{NodeSet, Result};
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::Node;
-use crate::dropped_tables::release_abandoned_tables;
 use crate::lost_nodes::find_final_position;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -78,6 +77,29 @@ pub async fn resolve_abandoned_transactions(node: Node) {
     }
 }
 
+/// Aborts the undecided transactions of the lost ones among `nodes`, whose rows a forced removal is
+/// about to discard. Their replicas first get the time to commit those that they have rows of.
+pub async fn abort_lost_transactions(node: &Node, nodes: &NodeSet) -> Result<()> {
+    let list_aborts = |catalog: &CatalogSnapshot| {
+        let nodes = nodes.intersection(&catalog.recovery.lost_nodes);
+        let transactions = catalog.prepared_transactions.iter();
+        let transactions =
+            transactions.filter(|(_, prepared)| nodes.contains(prepared.coordinator));
+        Vec::from_iter(transactions.map(|(&id, prepared)| build_abort(prepared).apply_to(id)))
+    };
+    let mut snapshots = node.catalog.watch_snapshot();
+    let resolution = snapshots.wait_for(|catalog| list_aborts(catalog).is_empty());
+    if timeout(2 * RETRY_INTERVAL, resolution).await.is_err() {
+        let aborts = list_aborts(&node.catalog.get_snapshot());
+        node.catalog.propose(CatalogChange::Batch(aborts)).await?;
+    }
+    Ok(())
+}
+
+fn build_abort(prepared: &PreparedTransaction) -> TransactionStep {
+    TransactionStep::Abort { is_delegated: prepared.marker_table.is_some() }
+}
+
 async fn resolve_transaction(
     node: &Node,
     catalog: &CatalogSnapshot,
@@ -95,14 +117,10 @@ async fn resolve_transaction(
     };
     let step = match is_committed {
         Some(true) => TransactionStep::Commit,
-        Some(false) => TransactionStep::Abort { is_delegated: prepared.marker_table.is_some() },
+        Some(false) => build_abort(prepared),
         None => return Ok(()),
     };
-    node.catalog.propose(step.apply_to(id)).await?;
-    if is_committed == Some(true) {
-        node.spawn_task(release_abandoned_tables(node.clone(), id));
-    }
-    Ok(())
+    node.catalog.propose(step.apply_to(id)).await.map(drop)
 }
 
 /// Returns whether a transaction whose session on this node has ended is committed.

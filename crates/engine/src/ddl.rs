@@ -104,7 +104,8 @@ impl Session {
 
     /// Makes the transaction depend on the definitions that the binder used for `statement`.
     fn expect_bound_relations(&mut self, statement: &mut Statement) {
-        let names = match statement {
+        let base = self.get_base_catalog();
+        let referenced_tables = match &*statement {
             Statement::CreateTable { schema, .. }
                 if !self.bound_catalog.has_relation(&schema.name) =>
             {
@@ -113,9 +114,18 @@ impl Session {
             Statement::ReplaceTable { old, new } => {
                 let new_keys =
                     new.foreign_keys.iter().filter(|key| !old.foreign_keys.contains(key));
-                new_keys.map(|key| &key.referenced_table).chain([&old.name]).collect()
+                new_keys.map(|key| &key.referenced_table).collect()
             }
-            Statement::SetRetention { table, .. } => vec![&table.name],
+            _ => Vec::new(),
+        };
+        for name in referenced_tables {
+            self.transaction.writes.expect_implicit_relation(&base, name);
+            self.transaction.writes.referenced_tables.insert(name.clone());
+        }
+        let names = match statement {
+            Statement::ReplaceTable { old: table, .. } | Statement::SetRetention { table, .. } => {
+                vec![&table.name]
+            }
             Statement::CreateView { name, dependencies, .. } => {
                 // The other relations are system tables.
                 dependencies.retain(|name| self.bound_catalog.has_relation(name));
@@ -123,7 +133,6 @@ impl Session {
             }
             _ => Vec::new(),
         };
-        let base = self.get_base_catalog();
         names.into_iter().for_each(|name| self.transaction.writes.expect_relation(&base, name));
     }
 

@@ -64,21 +64,6 @@ async fn release_dropped_tables(node: &Node, transaction_id: u64, version: u64) 
     }
 }
 
-/// Releases the dropped tables of a transaction whose client gets no success, if it commits soon.
-/// The timeout keeps the rows that a cut-off home acknowledges long after the `DROP`.
-pub async fn release_abandoned_tables(node: Node, transaction_id: u64) {
-    let release = async {
-        let mut snapshots = node.catalog.watch_snapshot();
-        let commit =
-            snapshots.wait_for(|catalog| !catalog.list_dropped_tables(transaction_id).is_empty());
-        let Ok(version) = commit.await.map(|catalog| catalog.version) else { return };
-        if let Err(error) = release_dropped_tables(&node, transaction_id, version).await {
-            tracing::debug!(%error, "cannot release the tables of an interrupted DROP");
-        }
-    };
-    let _ = timeout(2 * CONFIRMATION_TIMEOUT, release).await;
-}
-
 /// Frees the names of dropped relations once the nodes that missed their `DROP` have learned of it.
 pub async fn release_dropped_names(node: Node) {
     let mut snapshots = node.catalog.watch_snapshot();

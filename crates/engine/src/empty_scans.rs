@@ -14,6 +14,15 @@ use crate::Node;
 use crate::binding::CATALOG_REFRESH_TIMEOUT;
 
 impl Node {
+    /// Returns a catalog version that has every table with rows on this node.
+    pub(crate) fn confirm_own_tables(&self) -> Result<u64> {
+        if self.knows_all_nodes() || *self.store.watch_readable().borrow() {
+            return Ok(self.catalog.get_snapshot().version);
+        }
+        let message = format!("the disk of node {} may be older than its rows", self.get_name());
+        Err(Error::new(SqlState::UNAVAILABLE, message))
+    }
+
     /// Brings the catalog up to a version that has every table with rows on the nodes of `scans`.
     /// It comes from the voters, or else from those nodes. Fails with 57P03.
     pub(crate) async fn confirm_empty_scans(
@@ -21,8 +30,7 @@ impl Node {
         scans: &BTreeMap<TableId, NodeSet>,
     ) -> Result<()> {
         let mut nodes = NodeSet::from_iter(scans.values().flat_map(NodeSet::iter));
-        // Otherwise this node's disk may be older than its rows.
-        if self.knows_all_nodes() || *self.store.watch_readable().borrow() {
+        if self.confirm_own_tables().is_ok() {
             nodes.remove(self.get_id());
         }
         if nodes.is_empty()
@@ -32,7 +40,7 @@ impl Node {
         }
         let requests = nodes
             .iter()
-            .map(|node| async move { (!self.adopt_catalog(node).await).then_some(node) });
+            .map(|node| async move { (!self.fetch_table_list(node).await).then_some(node) });
         let silent_nodes = NodeSet::from_iter(join_all(requests).await.into_iter().flatten());
         let catalog = self.catalog.get_snapshot();
         for (&table, nodes) in scans {

@@ -1,8 +1,10 @@
 //! Lets `GRANT` and `REVOKE ... ON ALL TABLES` in an open transaction follow other transactions' DDL.
-//! They apply to the names that existed at the statement, whatever their definitions.
+//! They apply to the names that existed at the statement, whatever their definitions. A new foreign
+//! key follows the changes that keep the names and columns of its table.
 
 use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot};
 
+use crate::redefinitions::keeps_names;
 use crate::write_set::WriteSet;
 
 impl WriteSet {
@@ -29,6 +31,11 @@ impl WriteSet {
             if table.is_some_and(|table| {
                 table.name != *name && !catalog.dropped_tables.contains_key(&table.id)
             }) {
+                return false;
+            }
+            let is_kept =
+                base.get_table(name).zip(table).is_some_and(|(old, new)| keeps_names(old, new));
+            if !is_kept && self.referenced_tables.contains(name) {
                 return false;
             }
             self.ddl.expected_relations.remove(name);

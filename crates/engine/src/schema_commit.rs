@@ -13,38 +13,19 @@ use std::sync::Arc;
 
 use cutwise_catalog::{CatalogSnapshot, NameLocks, SchemaTransaction, TransactionStep};
 use cutwise_types::{Error, Result, SqlState};
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Session;
 use crate::abandoned_transactions::CommitRegistration;
 use crate::commit::Progress;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::dropped_tables::release_abandoned_tables;
 use crate::redefinitions::Redefinitions;
 use crate::settings::UNAVAILABLE_TIMEOUT;
 
 impl Session {
     pub(crate) async fn commit_schema_changes(&mut self, progress: &mut Progress) -> Result<()> {
         self.check_read_definitions()?;
-        let registration = CommitRegistration::new(&self.node);
-        let (node, id) = (self.node.clone(), registration.id);
-        let (success_sender, success) = oneshot::channel();
-        self.node.spawn_task(async move {
-            if success.await.is_err() {
-                release_abandoned_tables(node, id).await;
-            }
-        });
-        self.run_commit_steps(registration, progress).await?;
-        let _ = success_sender.send(());
-        Ok(())
-    }
-
-    async fn run_commit_steps(
-        &mut self,
-        mut registration: CommitRegistration,
-        progress: &mut Progress,
-    ) -> Result<()> {
+        let mut registration = CommitRegistration::new(&self.node);
         let id = registration.id;
         let buffered_writes = self.transaction.writes.tables.clone();
         let staged_writes = self.stage_writes().await?;

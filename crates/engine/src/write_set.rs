@@ -20,8 +20,10 @@ const MAX_CHECKED_ROW_COUNT: usize = 1 << 16;
 #[derive(Clone, Default)]
 pub struct WriteSet {
     pub ddl: SchemaTransaction,
-    /// The names that `ddl` expects only because it changes the privileges on all relations.
+    /// The names that `ddl` expects only for a foreign key, or for privileges on all relations.
     pub implicit_relations: BTreeSet<String>,
+    /// The tables that its new foreign keys refer to.
+    pub referenced_tables: BTreeSet<String>,
     /// `base_catalog` with `ddl` applied and with the same version, if there is any DDL.
     pub catalog: Option<Arc<CatalogSnapshot>>,
     pub base_catalog: Option<Arc<CatalogSnapshot>>,

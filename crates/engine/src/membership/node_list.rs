@@ -44,11 +44,15 @@ impl Node {
         }
     }
 
-    /// Takes the catalog of `other` if the voters have confirmed it since that node's start, and
-    /// returns whether it did.
-    pub(crate) async fn adopt_catalog(&self, other: NodeId) -> bool {
+    /// Takes a catalog that has every table with rows on `other`, and returns whether it did.
+    pub(crate) async fn fetch_table_list(&self, other: NodeId) -> bool {
+        self.adopt_catalog(other, Request::ConfirmOwnTables).await
+    }
+
+    /// Takes the catalog version with which `other` answers `request`, and returns whether it did.
+    async fn adopt_catalog(&self, other: NodeId, request: Request) -> bool {
         let timeout = self.store.get_max_lease();
-        match send_request(self, other, Request::ConfirmNodeList, timeout).await {
+        match send_request(self, other, request, timeout).await {
             Ok(version) => self.catalog.wait_for_version(version).await.is_ok(),
             Err(_) => false,
         }
@@ -58,8 +62,9 @@ impl Node {
     /// The result holds for one statement, because that node may not know that this one is lost.
     async fn fetch_node_list(&self) -> bool {
         let nodes = self.mesh.get_link_state().get_reachable_nodes().clone();
-        let replies =
-            FuturesUnordered::from_iter(nodes.iter().map(|other| self.adopt_catalog(other)));
+        let replies = FuturesUnordered::from_iter(
+            nodes.iter().map(|other| self.adopt_catalog(other, Request::ConfirmNodeList)),
+        );
         replies.any(std::future::ready).await
     }
 }

@@ -15,6 +15,7 @@ use super::node_state::{NodeState, classify_node, describe_unreachable_nodes};
 use super::service::Request;
 use super::{REQUEST_TIMEOUT, send_request, suggest_force};
 use crate::Node;
+use crate::abandoned_transactions::abort_lost_transactions;
 use crate::catalog_barrier::run_catalog_barrier;
 
 /// How long a leaving node waits for its removal before it cancels it.
@@ -40,6 +41,7 @@ pub(super) async fn prepare_forced_removal(
         let message = format!("removed nodes could still take writes or answer queries: {cause}");
         return Err(Error::new(SqlState::UNAVAILABLE, message));
     }
+    abort_lost_transactions(node, nodes).await?;
     let active_nodes = list_active_nodes(&*begin_removal(node, previous, nodes).await?);
     let inform = |home| send_request::<()>(node, home, Request::ReceiveCatalog, REQUEST_TIMEOUT);
     let result = try_join_all(active_nodes.iter().map(inform)).await;

@@ -37,6 +37,8 @@ pub(super) enum Request {
     ReadSteadyClock,
     /// Returns whether a process of the receiver's `neighbour` answers a connection.
     ContactNeighbour { neighbour: NodeId },
+    /// Returns the receiver's catalog version if that has every table with rows on the receiver.
+    ConfirmOwnTables,
 }
 
 impl Node {
@@ -109,6 +111,7 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<Bytes> {
         Request::ContactNeighbour { neighbour } => {
             encode_message(&Result::<bool>::Ok(node.mesh.is_neighbour_running(neighbour).await))
         }
+        Request::ConfirmOwnTables => encode_message(&node.confirm_own_tables()),
         Request::ConfirmNodeList => encode_message(&confirm_node_list(node)),
         Request::ReadSteadyClock => encode_message(&Result::<i64>::Ok(node.steady_time.get_time())),
         Request::ReadClock => encode_message(&Result::<i64>::Ok((node.config.wall_clock)())),

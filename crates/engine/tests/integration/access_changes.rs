@@ -77,7 +77,7 @@ async fn administrator_can_end_an_undecided_change_of_its_own_password() {
     let cluster = start_cluster().await;
     cluster.run_sql(NodeId(0), ROLES).await.unwrap();
     let migration = "ALTER ROLE deputy PASSWORD 'second'; INSERT INTO counters VALUES (2)";
-    crash_before_rows(&cluster, NodeId(0), migration).await;
+    crash_before_rows(&cluster, &[0], migration).await;
     let script = "
         2@deputy: TABLE regions => 57P03 s000
         2@analyst: TABLE regions => []

@@ -247,9 +247,11 @@ async fn cut_off_node_does_not_prune_a_rebuilt_table_by_its_old_homes() {
             start_grid_with_leaf("CREATE TABLE rates (id INTEGER) WITH (nodes = 's000')").await;
         sleep(3 * SECOND).await;
         partition_nodes(&cluster, &[8, 9]);
+        let mut last_tag = String::new();
         for request in requests {
-            cluster.run_sql(NodeId(1), request).await.unwrap();
+            last_tag = cluster.run_sql(NodeId(1), request).await.unwrap().tag;
         }
+        assert_eq!(last_tag, "SELECT 1");
         let script = "
             9: SELECT id FROM rates WHERE cutwise_node = 's001' => 57P03 s001
             9: SELECT count(*) FROM rates WHERE cutwise_node <> 's000' AND id > 0 => 57P03 s001
@@ -259,6 +261,9 @@ async fn cut_off_node_does_not_prune_a_rebuilt_table_by_its_old_homes() {
             9: SET cutwise.scope = 'local'; TABLE rates => []
             2: SELECT id FROM rates WHERE cutwise_node = 's000' => []";
         check_script(&cluster, script).await;
+        cluster.start_node(NodeId(9)).await.unwrap();
+        sleep(8 * SECOND).await;
+        check_script(&cluster, "8: SELECT id FROM rates WHERE cutwise_node = 's009' => []").await;
         cluster.network.heal_all();
         check_script(&cluster, "9: SELECT id FROM rates WHERE cutwise_node = 's001' => [1]").await;
     }

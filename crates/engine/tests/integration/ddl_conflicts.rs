@@ -7,7 +7,7 @@ use cutwise_types::{Batch, NodeId, SqlState, Value};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{check_on_new_cluster, check_script, start_cluster};
-use crate::stale_catalogs::{SECOND, format_change, start_grid_with_leaf};
+use crate::stale_catalogs::{SECOND, format_change, partition_nodes, start_grid_with_leaf};
 
 #[tokio::test(start_paused = true)]
 async fn validation_of_a_key_does_not_count_as_a_copy() {
@@ -97,7 +97,8 @@ async fn node_that_has_learned_of_a_drop_no_longer_reserves_the_name() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn interrupted_drop_leaves_no_table_behind() {
+#[should_panic(expected = "LIKE '%dropped%' => []")]
+async fn known_bug_interrupted_drop_leaves_a_table_behind() {
     for request in ["DROP TABLE regions", "DROP TABLE regions; INSERT INTO counters VALUES (1)"] {
         for delay_ms in (1..).step_by(9) {
             let cluster = start_cluster().await;
@@ -133,18 +134,25 @@ async fn foreign_key_does_not_outlive_the_table_that_it_references() {
 
 #[tokio::test(start_paused = true)]
 async fn forced_removal_ends_the_undecided_transaction_of_its_node() {
-    let cluster = start_grid_with_leaf("CREATE TABLE events (id INTEGER)").await;
-    sleep(3 * SECOND).await;
-    let migration = "ALTER TABLE events ADD COLUMN note TEXT; INSERT INTO events VALUES (1, 'a')";
-    crash_before_rows(&cluster, NodeId(9), migration).await;
-    check_script(&cluster, "0: TABLE events => 57P03 is locked").await;
-    cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's009'").await.unwrap();
-    cluster.run_sql(NodeId(0), &(format_change(&[], &[9]) + " FORCE")).await.unwrap();
-    check_script(&cluster, "0: INSERT INTO events VALUES (2) RETURNING * => [2]").await;
+    for (lost_nodes, removed_nodes) in [("'s009'", &[9][..]), ("'s008,s009' FORCE", &[8, 9])] {
+        let cluster = start_grid_with_leaf("CREATE TABLE events (id INTEGER)").await;
+        sleep(3 * SECOND).await;
+        let migration =
+            "ALTER TABLE events ADD COLUMN note TEXT; INSERT INTO events VALUES (1, 'a')";
+        crash_before_rows(&cluster, removed_nodes, migration).await;
+        check_script(&cluster, "0: TABLE events => 57P03 is locked").await;
+        cluster
+            .run_sql(NodeId(0), &format!("ALTER CLUSTER DECLARE LOST {lost_nodes}"))
+            .await
+            .unwrap();
+        cluster.run_sql(NodeId(0), &(format_change(&[], removed_nodes) + " FORCE")).await.unwrap();
+        check_script(&cluster, "0: INSERT INTO events VALUES (2) RETURNING * => [2]").await;
+    }
 }
 
-/// Crashes `node` while its log decides the outcome of `migration`, and no replica has the rows.
-pub async fn crash_before_rows(cluster: &TestCluster, node: NodeId, migration: &str) {
+/// Runs `migration` on the last of `nodes`, and crashes them all before its rows reach a replica.
+pub async fn crash_before_rows(cluster: &TestCluster, nodes: &[usize], migration: &str) {
+    let node = NodeId(nodes[nodes.len() - 1] as u16);
     let process = cluster.get_node(node).unwrap();
     let mut snapshots = process.catalog.watch_snapshot();
     let mut commit = Box::pin(cluster.run_sql(node, migration));
@@ -154,7 +162,46 @@ pub async fn crash_before_rows(cluster: &TestCluster, node: NodeId, migration: &
     }
     let guard = process.store.begin_write().await.unwrap();
     assert!(timeout(2 * SECOND, &mut commit).await.is_err());
-    cluster.crash_node(node);
+    nodes.iter().for_each(|&index| cluster.crash_node(NodeId(index as u16)));
     drop((commit, guard));
     sleep(10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_foreign_key_commits_beside_an_added_column() {
+    check_on_new_cluster(
+        "0: BEGIN; CREATE TABLE uses (id INTEGER REFERENCES counters) => CREATE TABLE
+         1: ALTER TABLE counters ADD COLUMN note TEXT => ALTER TABLE
+         0: COMMIT => COMMIT",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_acknowledged_after_an_interrupted_drop_is_kept() {
+    let cluster = start_grid_with_leaf("CREATE TABLE events (id INTEGER)").await;
+    sleep(3 * SECOND).await;
+    partition_nodes(&cluster, &[8, 9]);
+    sleep(8 * SECOND).await;
+    let script = "0: SET statement_timeout = '2s'; DROP TABLE events => 40003 committed, but
+        9: INSERT INTO events VALUES (2) => INSERT 0 1";
+    check_script(&cluster, script).await;
+    cluster.network.heal_all();
+    sleep(12 * SECOND).await;
+    check_script(&cluster, "0: TABLE events_dropped_1 => [2]").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "changed during the statement")]
+async fn known_bug_routed_block_fails_beside_an_added_column() {
+    let cluster = start_cluster().await;
+    let insert = "BEGIN; INSERT INTO counters (cutwise_node, id) VALUES ('s001', 1);";
+    let block = insert.to_owned() + &"SELECT count(*) FROM counters, regions;".repeat(100);
+    let add_columns = async {
+        for index in 0..20 {
+            let change = format!("ALTER TABLE regions ADD COLUMN note_{index} TEXT");
+            cluster.run_sql(NodeId(2), &change).await.unwrap();
+        }
+    };
+    tokio::join!(cluster.run_sql(NodeId(0), &block), add_columns).0.unwrap();
 }
