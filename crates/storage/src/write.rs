@@ -61,6 +61,23 @@ pub struct PendingWrite {
     tables: Vec<TableId>,
 }
 
+/// Fails if this node has freed `table` for a `DROP` that a recovery has discarded since. The fragment
+/// would ignore the write.
+fn check_not_freed(context: &Context, fragment: &Fragment, table: &TableSchema) -> Result<()> {
+    if !fragment.get_table(table.id).is_dropped
+        || context.get_configuration().is_table_dropped(context.node, table.id)
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "node {} has applied a DROP of table \"{}\" that a recovery discarded; copy the rows of \
+         the other nodes into a new table, and drop this one",
+        context.format_names([context.node]),
+        table.name
+    );
+    Err(Error::new(SqlState::UNDEFINED_TABLE, message))
+}
+
 impl WriteGuard {
     pub(crate) async fn acquire(
         context: Arc<Context>,
@@ -157,6 +174,9 @@ impl WriteGuard {
                 return Ok(state.get_last_position());
             }
             check_writable(&context, state)?;
+            writes
+                .values()
+                .try_for_each(|write| check_not_freed(&context, &state.fragment, &write.schema))?;
             if entry.inserts_rows() {
                 check_space(&context, state)?;
             }

@@ -209,9 +209,7 @@ pub(super) async fn recover_state(
                 if voter_sets.iter().any(|voters| !has_half(voters) || has_too_few_logs(voters)) {
                     repairs.push(CatalogChange::SkipLostChanges(None));
                 }
-                if voter_sets.iter().any(|voters| {
-                    has_too_few_logs(voters) && !list_silent_voters(voters).is_empty()
-                }) {
+                if voter_sets.iter().any(has_too_few_logs) {
                     repairs.push(history.get_snapshot().plan_column_reservation().apply_to(node));
                 }
                 break repairs;

@@ -61,11 +61,29 @@ pub(crate) async fn finish_joining(
     node.catalog.propose(change).await.map(drop)
 }
 
-/// Makes queries leave out the nodes that an earlier release has added, and that have never run.
-pub(crate) async fn mark_unstarted_nodes(node: &Node, catalog: &CatalogSnapshot) -> Result<()> {
+fn list_absent_joining_nodes(node: &Node, catalog: &CatalogSnapshot) -> NodeSet {
     let is_absent =
         |&home: &NodeId| catalog.may_be_unstarted(home) && !node.mesh.is_reachable(home);
-    let absent_nodes: NodeSet = catalog.retired_nodes.iter().filter(is_absent).collect();
+    catalog.retired_nodes.iter().filter(is_absent).collect()
+}
+
+/// Makes queries wait for the absent nodes that have been readable although they are marked as
+/// unstarted. An earlier release let such a node serve its seeded rows.
+pub(crate) async fn mark_started_nodes(node: &Node, catalog: &CatalogSnapshot) -> Result<()> {
+    let absent_nodes = list_absent_joining_nodes(node, catalog);
+    let marked_nodes = absent_nodes.intersection(&catalog.unstarted_nodes);
+    for home in marked_nodes.difference(&catalog.recovery.lost_nodes).iter() {
+        let copies = node.store.find_surviving_copies(home, &absent_nodes, catalog.version).await?;
+        if copies.position.incarnation > 0 {
+            node.catalog.propose(CatalogChange::MarkStarted { node: home }).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes queries leave out the nodes that an earlier release has added, and that have never run.
+pub(crate) async fn mark_unstarted_nodes(node: &Node, catalog: &CatalogSnapshot) -> Result<()> {
+    let absent_nodes = list_absent_joining_nodes(node, catalog);
     for home in absent_nodes.difference(&catalog.unstarted_nodes).iter() {
         let copies = node.store.find_surviving_copies(home, &absent_nodes, catalog.version).await?;
         if copies.holder.is_none() && copies.risk.is_none_or(|risk| risk.watermark.incarnation == 0)

@@ -18,7 +18,9 @@ use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use serde::de::DeserializeOwned;
 
 use self::joining::list_coordinators;
-pub(crate) use self::joining::{finish_joining, mark_unstarted_nodes, plan_lost_joining_nodes};
+pub(crate) use self::joining::{
+    finish_joining, mark_started_nodes, mark_unstarted_nodes, plan_lost_joining_nodes,
+};
 pub(crate) use self::node_list::refresh_initial_catalog;
 use self::node_state::{NodeState, classify_node};
 pub(crate) use self::removal::cancel_abandoned_removals;

@@ -224,3 +224,22 @@ async fn an_unstarted_node_refuses_ddl_that_left_out_its_seeded_rows() {
         assert!(catalog.unstarted_nodes.contains(NEW_NODE));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restarted_voters_do_not_leave_out_an_absent_node_that_has_been_readable() {
+    let cluster = add_seeded_node(&[(0, 6)]).await;
+    sleep(5 * SECOND).await;
+    // No change commits, which leaves the state that an earlier release had during a join.
+    (1..6).for_each(|index| cluster.crash_node(NodeId(index)));
+    cluster.start_joining_node(NEW_NODE).await.unwrap();
+    sleep(30 * SECOND).await;
+    let status = cluster.get_node(NEW_NODE).unwrap().store.get_own_status();
+    assert!(status.position.incarnation > 0);
+    cluster.crash_node(NEW_NODE);
+    for index in 0..6 {
+        cluster.start_node(NodeId(index)).await.unwrap();
+    }
+    sleep(20 * SECOND).await;
+    let result = cluster.run_sql(NodeId(3), "SELECT id FROM events").await;
+    assert!(result.ok().is_none_or(|result| result.format_rows() == ["a"]));
+}

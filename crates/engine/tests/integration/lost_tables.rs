@@ -1,5 +1,7 @@
 //! Tables whose definitions were only on the disks of lost voters.
 
+use std::time::Duration;
+
 use cutwise_engine::TestCluster;
 use cutwise_storage::DiskImage;
 use cutwise_topology::{Topology, TopologyKind};
@@ -15,10 +17,17 @@ const FORCE: &str = "2: ALTER CLUSTER DECLARE LOST 's000' FORCE => ALTER CLUSTER
 /// Runs `script` on a clique without its last node. Afterwards only the disk of [`LOST_NODE`], which
 /// is off, has its effects.
 async fn lose_changes(node_count: u16, script: &str) -> TestCluster {
+    lose_changes_after(node_count, script, Duration::ZERO).await
+}
+
+/// Waits for `delay` before and after `script`.
+async fn lose_changes_after(node_count: u16, script: &str, delay: Duration) -> TestCluster {
     let topology = Topology::generate(TopologyKind::Clique, node_count.into(), 1).unwrap();
     let cluster = start_cluster(topology).await;
     cluster.crash_node(NodeId(node_count - 1));
+    sleep(delay).await;
     check_script(&cluster, script).await;
+    sleep(delay).await;
     (0..node_count).for_each(|index| cluster.crash_node(NodeId(index)));
     for node in (1..node_count - 1).map(NodeId) {
         cluster.get_disk(node).restore_image(DiskImage::default());
@@ -109,4 +118,41 @@ async fn known_bug_forced_recovery_discards_a_view_that_only_a_lost_voter_knows(
     check_script(&cluster, FORCE).await;
     return_lost_node(&cluster).await;
     check_script(&cluster, "0: TABLE event_ids => [1]").await;
+}
+
+/// Returns a cluster that has `events` again, although [`LOST_NODE`] has freed its fragment.
+async fn discard_drop() -> TestCluster {
+    let script = "0: DROP TABLE events => DROP TABLE";
+    let cluster = lose_changes_after(3, script, 30 * SECOND).await;
+    check_script(&cluster, FORCE).await;
+    return_lost_node(&cluster).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_acknowledges_no_write_to_a_table_whose_drop_was_discarded() {
+    let script = "0: INSERT INTO events VALUES (3) => 42P01 that a recovery discarded";
+    check_script(&discard_drop().await, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "was dropped")]
+async fn known_bug_fragment_of_a_table_whose_drop_was_discarded_stays_refused() {
+    let script = "0: SELECT count(*) >= 0 FROM events WHERE cutwise_node = 's000' => [t]";
+    check_script(&discard_drop().await, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_column_index_is_reused_after_a_majority_of_the_voters_was_replaced() {
+    let script = "0: ALTER TABLE events ADD COLUMN discarded INTEGER => ALTER TABLE";
+    let cluster = lose_changes(3, script).await;
+    (1..3).for_each(|index| cluster.crash_node(NodeId(index)));
+    cluster.get_disk(LOST_NODE).restore_image(DiskImage::default());
+    for node in (0..3).map(NodeId) {
+        cluster.start_node(node).await.unwrap();
+    }
+    sleep(10 * SECOND).await;
+    retry_statement(&cluster, NodeId(2), "ALTER TABLE events ADD COLUMN later INTEGER").await;
+    let catalog = cluster.get_node(NodeId(2)).unwrap().catalog.get_snapshot();
+    assert_ne!(catalog.tables["events"].columns[1].name, "later");
 }
