@@ -21,7 +21,7 @@ much early. Clocks that are wrong from the first start, or when the file is lost
 The independent tester of the first fix, a model, noted that a first start took the latest clock of the neighbours, so one fast neighbour disabled the protection for good.
 
 **Fix.** A steady clock starts from its own wall clock. Expiry is also limited by the lower median of the steady clocks of the neighbours and the voters, and a wall
-clock that agrees with that median is accepted in either direction. The file records a pending jump, which a blackout therefore does not confirm. The minimum was
+clock that agrees with that median was accepted in either direction, [which was wrong](bug-recovery-peer-confirms-clock-jump.md). The file records a pending jump, which a blackout therefore does not confirm. The minimum was
 rejected: one voter that boots with its last saved time and is then corrected looks like a witness of a jump, and would delay expiry on all nodes.
 
 **What remains.** Most of those nodes and the home are off during the jump. A blackout of a minute with a jump of two days then leaves the same disks, clocks and

@@ -23,9 +23,9 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 
 pub async fn expire_rows_periodically(node: Node, clock: ExpiryClock) {
     let mut steady_clock = SteadyClock::default();
-    node.catalog.wait_until_synchronized().await;
     // The first reading precedes the first write. The loop logs its error.
     let _ = steady_clock.read_time(&node, None).await;
+    node.catalog.wait_until_synchronized().await;
     // The offset keeps the nodes from all scanning at the same instant.
     tokio::time::sleep(EXPIRY_INTERVAL * (node.config.seed % 1000) as u32 / 1000).await;
     loop {

@@ -1,9 +1,8 @@
 //! A wall clock that does not jump ahead, as a limit for the time by which rows expire.
 //!
 //! One wrong time server can move every clock that a node can read. This clock follows the node's
-//! wall clock, but after a jump it advances with the boot-time clock, until the steady clocks of other
-//! nodes agree with the wall clock or an operator removes its file. Those nodes also reveal a jump that
-//! occurred while this one was off.
+//! wall clock, but after a jump it advances with the boot-time clock, until an operator removes its
+//! file. The steady clocks of other nodes reveal a jump that occurred while this one was off.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,8 +48,19 @@ struct SavedTime {
     has_jumped: bool,
 }
 
+/// The steady clocks of a node's neighbours and of the other voters.
+#[derive(Clone, Copy)]
+pub struct PeerTime {
+    /// The lower median of those that replied.
+    median: i64,
+    /// The latest time that a majority has reached, with the node itself and the silent ones against.
+    majority_time: Option<i64>,
+}
+
 #[derive(Default)]
 pub struct SteadyClock {
+    /// Whether the clock began without a file, and has not been compared with others yet.
+    is_new: bool,
     saved: Option<SavedTime>,
     /// The latest time that the outage before a restart explains, and the time since the restart.
     restart_limit: Option<(i64, Stopwatch)>,
@@ -64,7 +74,7 @@ fn extrapolate_time((time, stopwatch): (i64, Stopwatch)) -> i64 {
 
 impl SteadyClock {
     /// `peer_time` is the result of [`read_peer_time`].
-    pub async fn read_time(&mut self, node: &Node, peer_time: Option<i64>) -> Result<i64> {
+    pub async fn read_time(&mut self, node: &Node, peer_time: Option<PeerTime>) -> Result<i64> {
         let (mut time, wall_time) = (self.resume_time(node).await?, (node.config.wall_clock)());
         if time < MIN_PLAUSIBLE_TIME {
             return Ok(time);
@@ -72,7 +82,17 @@ impl SteadyClock {
         let restart_limit = self
             .restart_limit
             .filter(|(_, stopwatch)| stopwatch.get_elapsed_time() < SETTING_PERIOD);
-        if peer_time.is_some_and(|peer_time| (wall_time - peer_time).abs() <= MAX_STEP) {
+        let median = peer_time.map(|peers| peers.median);
+        let majority_time = peer_time.and_then(|peers| peers.majority_time);
+        let is_wall_time = |other: i64| (wall_time - other).abs() <= MAX_STEP;
+        // The correction of a clock that was behind at the first start is not a jump.
+        if peer_time.is_some() && std::mem::take(&mut self.is_new) {
+            time = majority_time.filter(|&other| other > wall_time + MAX_STEP).unwrap_or(time);
+        }
+        // Other nodes may explain an outage, but never a jump that this node has measured.
+        if wall_time < time && median.is_some_and(is_wall_time)
+            || restart_limit.is_some() && majority_time.is_some_and(is_wall_time)
+        {
             (time, self.restart_limit) = (wall_time, None);
         } else if wall_time <= restart_limit.map_or(time, extrapolate_time).saturating_add(MAX_STEP)
         {
@@ -90,7 +110,7 @@ impl SteadyClock {
         if self.saved.is_none_or(is_outdated) {
             self.save_time(node, SavedTime { time, has_jumped }).await;
         }
-        let limit = time.min(peer_time.filter(|_| !self.is_confirmed).unwrap_or(time));
+        let limit = time.min(median.filter(|_| !self.is_confirmed).unwrap_or(time));
         if wall_time - limit > MAX_STEP {
             tracing::warn!(
                 offset_minutes = (wall_time - limit) / MICROSECONDS_PER_MINUTE,
@@ -116,7 +136,11 @@ impl SteadyClock {
                 stored.time
             }
             _ => {
-                *self = Self { is_confirmed: anchor.is_some(), ..Self::default() };
+                *self = Self {
+                    is_new: anchor.is_none(),
+                    is_confirmed: anchor.is_some(),
+                    ..Self::default()
+                };
                 (node.config.wall_clock)()
             }
         })
@@ -149,9 +173,8 @@ fn parse_time(content: &[u8]) -> Option<SavedTime> {
         .then_some(SavedTime { time, has_jumped: text.ends_with(JUMP_SUFFIX) })
 }
 
-/// Returns the latest time that over half of the steady clocks of the neighbours and the other voters
-/// have reached, or `None` if none has been set. Fails unless a majority of the voters replies.
-pub async fn read_peer_time(node: &Node, catalog: &CatalogSnapshot) -> Result<Option<i64>> {
+/// Returns `None` if no other steady clock has been set. Fails unless a majority of the voters replies.
+pub async fn read_peer_time(node: &Node, catalog: &CatalogSnapshot) -> Result<Option<PeerTime>> {
     let peers = list_clock_peers(node, catalog);
     let replies = join_all(peers.iter().map(|peer| read_steady_clock(node, peer))).await;
     check_voter_majority(catalog, &peers, &replies)?;
@@ -159,5 +182,8 @@ pub async fn read_peer_time(node: &Node, catalog: &CatalogSnapshot) -> Result<Op
     let mut times = Vec::from_iter(other_replies.filter_map(|(_, reply)| reply.ok()));
     times.retain(|&time| time >= MIN_PLAUSIBLE_TIME);
     times.sort();
-    Ok(times.get(times.len().saturating_sub(1) / 2).copied())
+    let majority_time = times.iter().rev().nth(peers.len() / 2).copied();
+    Ok(times
+        .get(times.len().saturating_sub(1) / 2)
+        .map(|&median| PeerTime { median, majority_time }))
 }

@@ -164,6 +164,24 @@ async fn jump_of_all_clocks_while_the_home_is_off_deletes_no_current_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restarted_or_replaced_peers_do_not_confirm_a_jump_that_a_node_has_measured() {
+    for (day_count, loses_file) in [(2, false), (100, true)] {
+        let cluster = start_triangle(SCHEMA).await;
+        insert_row_and_shift_clocks(&cluster, [day_count; 3]).await;
+        for node in [NodeId(0), NodeId(2)] {
+            if loses_file {
+                cluster.get_disk(node).remove_file("expiry-time").unwrap();
+            }
+            cluster.start_node(node).await.unwrap();
+        }
+        sleep(2 * EXPIRY_TIME).await;
+        cluster.crash_node(NodeId(2));
+        sleep(2 * EXPIRY_TIME).await;
+        check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn blackout_does_not_confirm_an_earlier_jump_of_all_clocks() {
     let cluster = start_triangle(SCHEMA).await;
     insert_row_and_shift_clocks(&cluster, [2; 3]).await;
