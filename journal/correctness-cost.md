@@ -15,3 +15,16 @@ changes, request outcomes, witnesses and catalog transfers. The fixes were not t
 | The whole script, including the cluster's start | 32.1 to 32.7 s | 33.4 to 35.0 s |
 
 Latencies are level. Each pair of runs shows 7 to 9% more CPU time, although the ranges overlap. Every run passed its check of the answers.
+
+## On 640 nodes
+
+`SEED=481207 benchmarks/reference.sh 640 2000 --scenario shapes,peak --duration 20`, on the same kind of machine, with three alternating runs of
+each commit. All 139 answers of every run were exact. Other tenants took CPU time from the first three runs, which are in parentheses.
+
+| | `7d8482e` | `ac1843a` |
+| --- | --- | --- |
+| First runs, median | (0.280, 0.253), 0.220 s | (0.270), 0.222, 0.221 s |
+| Peak, median | (0.927, 0.259), 0.264 s | (0.519), 0.266, 0.261 s |
+| Write acknowledgements, median | (2,113, 18), 21 ms | (234), 26, 25 ms |
+| The cluster's start | (17, 22), 12 s | (26), 22, 23 s |
+| CPU time after the start | (491, 375), 355 s | (498), 358, 356 s |
