@@ -1,13 +1,15 @@
-# K52: `array_agg(x) OVER ()` is refused for memory (open)
+# K52: elements of a shared window array are refused
 
-**Found by.** The differential test.
+**Found by:** The differential test.
 
-**Symptom.** Reading one element of the array in each of 20,000 rows gets `53200` for 16 GB.
+**Symptom:** Reading one element of `array_agg(x) OVER ()` in each of 20,000 rows failed with `53200`.
 
-**Cause.** All rows share one array, but `Column::estimate_bytes` counts it for each.
+**Cause:** The window charged the array to the budget once for each row that shares it.
 
-**Why it is open.** The same estimate bounds what a spill or a message encodes, where the rows do not share the array. Counting it
-once would turn this refusal into an allocation of 16 GB. A fix needs two estimates, or encoders that keep the sharing. Neither was
-built. Compute the array in a subquery instead.
+**Fix:** It counts consecutive references to one array once. A result that holds the arrays still counts each row's,
+because its encoding has them all.
 
-**Test.** `known_bug_shared_window_array` in `crates/differential`.
+**Cost:** One pointer comparison for each row.
+
+**Test:** `crates/differential/tests/slt/shared_window_array.slt`, which was an expected failure, and
+`rows_with_one_window_frame_share_the_memory_of_their_array` in `crates/engine/tests/integration/stages.rs`.

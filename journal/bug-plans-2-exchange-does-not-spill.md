@@ -8,11 +8,14 @@ rows answered it.
 **Cause:** A merging `ToOwner` held its whole input and output.
 
 **Fix:** An input above 1/8 of the budget is recomputed if its rows cannot vary. Only groups with shared keys are held.
-The others stream through a merging aggregate, which can spill. The fix is partial: the root of a `Reduce` and the
-receivers of a `Shuffle` still hold all their rows.
+The others stream through a merging aggregate, which can spill.
 
-The script's `count(DISTINCT id)` is planned as such a `Reduce`, and still fails.
+The script's `count(DISTINCT id)` is planned as a `Reduce`, and still failed after that fix. The senders and the root
+of a `Reduce`, and stages with a blocking operator, now write large outputs to checksummed spill files. The root merges
+spilled groups once, with the aggregate operator. The ranks of a `Shuffle` or `Broadcast` still hold all their rows.
 
-**Cost:** Such an input is aggregated up to three times.
+**Cost:** Such an input is aggregated up to three times. Other outputs above 1/8 of the budget, and received rows
+above 1/16, need the disk. The time was not measured.
 
-**Test:** `groups_beyond_the_memory_spill_and_shared_groups_are_merged` in `crates/engine/tests/integration/stages.rs`.
+**Test:** `groups_beyond_the_memory_spill_and_shared_groups_are_merged` and
+`the_senders_and_the_root_of_a_reduction_spill`, whose first query was an expected failure, in `crates/engine/tests/integration/stages.rs`.

@@ -228,12 +228,21 @@ impl<'a> Interpreter<'a> {
         };
         let pipeline = Pipeline::bind_inputs(plan.clone(), &inputs);
         drop(inputs);
-        let run = async { Ok(self.compute_pipeline(*id, pipeline, overflow).await?) };
+        let run = async {
+            Ok(self.compute_pipeline(*id, pipeline, overflow).await?.defer_spilled_rows(stage.id))
+        };
         // A pipeline without operators has the index of the stage that it reads.
         if stage.inputs.contains(id) {
             run.await
         } else {
             self.profiler.profile_stage(*id, run).await
+        }
+    }
+
+    pub fn get_max_held_bytes(&self) -> usize {
+        match self.program.forces_streaming {
+            true => 0,
+            false => self.rank.local.resources.memory.get_limit_bytes() / HELD_MEMORY_DIVISOR,
         }
     }
 
@@ -244,10 +253,7 @@ impl<'a> Interpreter<'a> {
         pipeline: Pipeline,
         overflow: Overflow,
     ) -> Result<StageOutput> {
-        let max_held_bytes = match self.program.forces_streaming {
-            true => 0,
-            false => self.rank.local.resources.memory.get_limit_bytes() / HELD_MEMORY_DIVISOR,
-        };
+        let max_held_bytes = self.get_max_held_bytes();
         let (pipeline, cache) = (Arc::new(pipeline), self.rank.node.cache.clone());
         let mode =
             if self.rank.is_snapshot_committed { self.program.cache_mode } else { CacheMode::Off };
@@ -267,7 +273,9 @@ impl<'a> Interpreter<'a> {
             let (output, cpu_time) =
                 measure_cpu_time(|| pipeline.compute_output(overflow, max_held_bytes, context));
             let output = output?;
-            if let (Some(entry), None, None) = (entry, &output.deferred, &output.discarded) {
+            if let (Some(entry), None, None, None) =
+                (entry, &output.deferred, &output.discarded, &output.spilled)
+            {
                 entry.store_output(&output.rows.batch, cpu_time)?;
             }
             Ok((output, Some(cpu_time)))

@@ -1,9 +1,9 @@
 //! Recursive queries whose step crosses nodes.
 
-use cutwise_algebra::Recursive;
+use cutwise_algebra::{Combine, Recursive};
 use cutwise_collective::Communicator;
 use cutwise_job::JobResult;
-use cutwise_operators::{Relation, RowSet};
+use cutwise_operators::{Relation, RowSet, combine_batches};
 use cutwise_types::Batch;
 
 use crate::interpreter::Interpreter;
@@ -27,8 +27,11 @@ impl Interpreter<'_> {
         let mut reservation = memory.create_reservation();
         let mut outputs = Vec::new();
         for iteration in 0usize.. {
-            if let Some(seen_rows) = &mut seen_rows {
-                rows = seen_rows.insert_rows(&rows)?;
+            if let Some(mut row_set) = seen_rows {
+                let insert_rows = self.compute_rows(rows.row_count, move |_| {
+                    Ok((row_set.insert_rows(&rows)?, Some(row_set)))
+                });
+                (rows, seen_rows) = insert_rows.await?;
             }
             let has_rows = if iteration >= 4 && iteration.is_power_of_two() {
                 communicator
@@ -47,6 +50,11 @@ impl Interpreter<'_> {
             rows = self.run_graph(step, &inputs, &channel).await?.batch;
             tokio::task::yield_now().await;
         }
-        Ok(Batch::concatenate(column_count, &outputs))
+        let (fields, row_count) =
+            (recursive.fields.clone(), outputs.iter().map(|rows| rows.row_count).sum());
+        let concatenate = self.compute_rows(row_count, move |context| {
+            combine_batches(&Combine::Concatenate, &fields, &outputs, context)
+        });
+        Ok(concatenate.await?)
     }
 }

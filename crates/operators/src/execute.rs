@@ -28,6 +28,7 @@ use crate::{LocalContext, Relation, RowSet};
 pub fn execute_local(plan: &Plan, context: &LocalContext) -> Result<Relation> {
     if let Plan::Reference { id, fields } = plan
         && let Some(relation) = context.relations.get(id)
+        && relation.source.is_none()
     {
         return Ok(Relation { fields: fields.clone(), ..relation.clone() });
     }
@@ -105,7 +106,7 @@ fn compute_relation(plan: &Plan, inputs: &[Input<'_>], context: &LocalContext) -
     let fields = plan.get_fields();
     let produce_rows = |sink: &mut Sink<'_>| stream_batches(plan, inputs, context, &[], sink);
     let (batch, reservation) = collect_rows(fields.len(), context, produce_rows)?;
-    Ok(Relation { fields, batch, reservation: Some(Arc::new(reservation)) })
+    Ok(Relation { fields, batch, reservation: Some(Arc::new(reservation)), source: None })
 }
 
 /// Pushes the output of the root operator of `plan` into `sink`, in batches of any length.
@@ -139,6 +140,7 @@ fn run_operator(
     match plan {
         Plan::Values { fields, rows } => emit_batch(Batch::from_rows(fields.len(), rows), sink),
         Plan::Reference { id, .. } => match context.relations.get(id) {
+            Some(Relation { source: Some(source), .. }) => source.stream_rows(context, sink),
             Some(relation) => emit_batch(relation.batch.clone(), sink),
             None => Err(Error::internal(format!("relation {} is not in scope", id.0))),
         },

@@ -1,6 +1,7 @@
 //! Materialized rows with the plan's names for their columns.
 
 use std::borrow::Borrow;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 pub(crate) use cutwise_expression::evaluate_all;
@@ -8,7 +9,19 @@ use cutwise_expression::{ColumnId, Field};
 use cutwise_types::simd::{map_pairs, map_slice};
 use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
-use crate::{MemoryBudget, Reservation};
+use crate::{LocalContext, MemoryBudget, Reservation};
+
+/// Rows outside the memory. Every read yields them in the same order.
+pub trait RowSource: std::fmt::Debug + Send + Sync {
+    fn count_rows(&self) -> usize;
+
+    /// Pushes nonempty batches into `sink` until that returns `Break`.
+    fn stream_rows(
+        &self,
+        context: &LocalContext,
+        sink: &mut dyn FnMut(Batch) -> Result<ControlFlow<()>>,
+    ) -> Result<ControlFlow<()>>;
+}
 
 /// Cloning shares the columns and the reservation.
 #[derive(Clone, Debug, Default)]
@@ -17,13 +30,15 @@ pub struct Relation {
     pub batch: Batch,
     /// Covers `batch` until the last clone is dropped.
     pub reservation: Option<Arc<Reservation>>,
+    /// Replaces `batch`, which is then empty. Only an entry of [`LocalContext::relations`] has one.
+    pub source: Option<Arc<dyn RowSource>>,
 }
 
 impl Relation {
     /// Returns a relation that no reservation covers.
     pub fn new(fields: Vec<Field>, batch: Batch) -> Self {
         assert_eq!(fields.len(), batch.columns.len(), "each column needs one field");
-        Self { fields, batch, reservation: None }
+        Self { fields, batch, reservation: None, source: None }
     }
 
     /// Returns a relation whose rows are charged to `memory`.
@@ -33,11 +48,11 @@ impl Relation {
     }
 
     pub fn empty(fields: Vec<Field>) -> Self {
-        Self { batch: Batch::empty(fields.len()), fields, reservation: None }
+        Self { batch: Batch::empty(fields.len()), fields, ..Self::default() }
     }
 
     pub fn row_count(&self) -> usize {
-        self.batch.row_count
+        self.source.as_ref().map_or(self.batch.row_count, |source| source.count_rows())
     }
 
     pub fn get_column_ids(&self) -> Vec<ColumnId> {

@@ -8,12 +8,6 @@ fn assert_file_passes(name: &str) {
 }
 
 #[test]
-#[should_panic(expected = "53200")]
-fn known_bug_shared_window_array() {
-    assert_file_passes("shared_window_array");
-}
-
-#[test]
 #[should_panic(expected = "query result mismatch")]
 fn known_bug_group_key_in_an_inlined_operator() {
     assert_file_passes("inlined_group_key");

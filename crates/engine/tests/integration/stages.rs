@@ -72,12 +72,30 @@ async fn groups_beyond_the_memory_spill_and_shared_groups_are_merged() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "53200 out of query memory")]
-async fn known_bug_the_root_of_a_reduction_does_not_spill() {
+async fn the_senders_and_the_root_of_a_reduction_spill() {
     let script = "
         0: SET cutwise.max_query_time = '10min' => SET
-        0: SELECT count(*) FROM (SELECT hour, row_number() OVER (ORDER BY energy, meter) AS n FROM readings) w WHERE n + hour > 0 => [400400]";
+        0: SELECT count(*) FROM (SELECT hour, row_number() OVER (ORDER BY energy, meter) AS n FROM readings) w WHERE n + hour > 0 => [400400]
+        0: SELECT count(DISTINCT meter * 100 + hour + energy / 2000000) FROM readings => [400000]
+        0: SELECT count(*), sum(n) FROM (SELECT count(*) AS n FROM (SELECT meter * 100 + hour AS id FROM readings UNION ALL SELECT -1 - meter FROM meters) u GROUP BY id HAVING count(*) > 1) g => [400|800]";
     check_script(&start_cluster().await, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_with_one_window_frame_share_the_memory_of_their_array() {
+    let script = "
+        0: SELECT count(items[2]) FROM (SELECT array_agg(i) OVER () AS items FROM generate_series(1, 2000) AS i) w => [2000]
+        0: SELECT array_agg(i) OVER () FROM generate_series(1, 2000) AS i => 53200 out of query memory";
+    check_script(&start_cluster().await, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plan_with_too_many_values_of_temporary_tables_is_refused() {
+    let script = "
+        0: CREATE TEMP TABLE selected (meter BIGINT) => CREATE TABLE
+        0: INSERT INTO selected SELECT a FROM generate_series(1, 2049) a, generate_series(1, 2048) b => INSERT 0 4196352
+        0: SELECT count(*) FROM meters JOIN selected USING (meter) => 54000 the limit is 4194304";
+    check_script(&TestCluster::start(build_ring(), SCHEMA, 1).await.unwrap(), script).await;
 }
 
 #[tokio::test(start_paused = true)]

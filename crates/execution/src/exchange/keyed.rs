@@ -365,6 +365,7 @@ impl ExchangeRun<'_> {
             &communicator.open_channel(UPWARD_CHANNEL),
         )
         .await
+        .map(|(rows, _)| rows)
     }
 
     /// Combines `rows` up the central tree, and sends each key's rows down again toward one rank

@@ -12,6 +12,7 @@ mod slice;
 mod slice_history;
 mod slice_rows;
 mod slice_server;
+mod spilled_output;
 mod to_node;
 
 use std::time::Duration;
@@ -29,7 +30,7 @@ pub(crate) use self::lookup::StartedLookup;
 use self::sizes::SizeMeter;
 pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, sum_delays};
 use crate::interpreter::Interpreter;
-use crate::stage::{OutputSize, Overflow, Stage, StageOutput, StageOutputs};
+use crate::stage::{OutputSize, Overflow, SpilledBlock, Stage, StageOutput, StageOutputs};
 
 const MIN_ABORT_DELAY: Duration = Duration::from_millis(20);
 
@@ -43,6 +44,8 @@ struct ExchangeRun<'a> {
     is_streamed: bool,
     /// Whether this rank's input exceeds the limit, so that a reduction sends none of it.
     is_oversize: bool,
+    /// The spilled input of a reduction. `None` if the exchange must hold its output.
+    spilled_blocks: Option<&'a [SpilledBlock]>,
 }
 
 impl Interpreter<'_> {
@@ -67,6 +70,10 @@ impl Interpreter<'_> {
             | ExchangeKind::ToOwner { combine: Combine::Concatenate, .. } => true,
             _ => false,
         };
+        // The relays of a `Top` need each sender's rows in one order.
+        let may_spill = key_count > 0
+            || matches!(exchange.kind, ExchangeKind::Reduce { combine: Combine::Concatenate, .. });
+        let measure = Overflow::Measure { byte_limit, key_count, may_spill };
         let overflow = match &exchange.kind {
             _ if keeps_own_rows => Overflow::Defer,
             ExchangeKind::ToOwner { combine: Combine::Merge { .. }, .. } => {
@@ -84,16 +91,19 @@ impl Interpreter<'_> {
             ExchangeKind::Reduce { route, .. }
                 if self.get_route(*route)?.trees[0].0.root != self.rank.id() =>
             {
-                Overflow::Measure { byte_limit, key_count }
+                measure
+            }
+            ExchangeKind::Reduce { .. } if may_spill => {
+                Overflow::Measure { byte_limit: u64::MAX, key_count, may_spill }
             }
             ExchangeKind::Broadcast { .. }
             | ExchangeKind::Shuffle { .. }
-            | ExchangeKind::ToNode { .. } => Overflow::Measure { byte_limit, key_count },
+            | ExchangeKind::ToNode { .. } => measure,
             _ => Overflow::Hold,
         };
         let start_time = Instant::now();
         let input = self.run_pipeline(stage, inputs, overflow).await?;
-        let is_complete = input.deferred.is_none();
+        let is_complete = input.deferred.is_none() || may_spill && input.spilled.is_some();
         let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
         let is_collective =
             matches!(exchange.kind, ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. });
@@ -114,8 +124,7 @@ impl Interpreter<'_> {
             meter.record_input(&size, is_complete);
             is_oversize = input.discarded.is_some();
             if is_collective {
-                is_oversize |= overflow == Overflow::Measure { byte_limit, key_count }
-                    && size.byte_count > byte_limit;
+                is_oversize |= overflow == measure && size.byte_count > byte_limit;
                 meter.report_bytes(size.byte_count);
             }
         }
@@ -126,15 +135,20 @@ impl Interpreter<'_> {
             meter,
             is_streamed: false,
             is_oversize,
+            spilled_blocks: may_spill
+                .then(|| input.spilled.as_ref().map_or(&[][..], |rows| &rows.blocks)),
         };
         let rows = self.move_rows(run, exchange, input.rows.batch.clone(), communicator).await;
         if matches!(rows, Err(Failure::Oversize { .. })) && !is_collective {
             // An immediate abort would reach the other senders just before they measure their rows.
             sleep(MIN_ABORT_DELAY + start_time.elapsed() / 4).await;
         }
-        let rows = rows?;
+        let (rows, blocks) = rows?;
         drop(input.rows);
-        Ok(StageOutput { deferred: input.deferred, ..self.hold_rows(stage.root, rows)? })
+        // A reduction has sent its spilled input, or returned it in `blocks`.
+        let deferred = input.deferred.filter(|_| !may_spill || input.spilled.is_none());
+        let output = StageOutput { deferred, ..self.hold_rows(stage.root, rows)? };
+        Ok(self.add_spilled_blocks(stage.id, &exchange.kind, output, blocks).await?)
     }
 
     async fn move_rows(
@@ -143,15 +157,15 @@ impl Interpreter<'_> {
         exchange: &Exchange,
         rows: Batch,
         communicator: &Communicator,
-    ) -> JobResult<Batch> {
+    ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
         // A reduction lets all senders measure their rows before it fails.
         if run.is_oversize && !matches!(exchange.kind, ExchangeKind::Reduce { .. }) {
             return Err(run.meter.create_failure());
         }
-        match &exchange.kind {
+        let rows = match &exchange.kind {
             ExchangeKind::Reduce { route, combine, is_streamed } => {
                 let run = ExchangeRun { is_streamed: *is_streamed, ..run };
-                run.reduce(rows, self.get_route(*route)?, combine, communicator).await
+                return run.reduce(rows, self.get_route(*route)?, combine, communicator).await;
             }
             ExchangeKind::Broadcast { route } => {
                 run.broadcast(rows, self.get_route(*route)?, communicator).await
@@ -170,7 +184,8 @@ impl Interpreter<'_> {
             ExchangeKind::Shuffle { keys, receivers } => {
                 run.shuffle(rows, keys, receivers, communicator).await
             }
-        }
+        };
+        Ok((rows?, Vec::new()))
     }
 }
 

@@ -87,7 +87,11 @@ fn select_shared_rows(
 }
 
 /// Applies [`Combine::Merge`] as an operator, which can spill. The output columns have new ids.
-fn merge_groups(plan: Plan, key_count: usize, functions: Vec<AggregateFunction>) -> Plan {
+pub(super) fn merge_groups(
+    plan: Plan,
+    key_count: usize,
+    functions: Vec<AggregateFunction>,
+) -> Plan {
     let (fields, mut columns) = (plan.get_fields(), ColumnAllocator::start_above(&plan));
     let (keys, values) = fields.split_at(key_count);
     let group_by = keys.iter().map(|key| (columns.allocate_id(), key.to_expr())).collect();
@@ -120,7 +124,7 @@ fn exclude_keys(
     let join_keys = keys.iter().zip(&fields).map(create_key).collect();
     let batch = evaluate_keys(keys, &shared_rows.fields, &shared_rows.batch)?;
     let reservation = shared_rows.reservation.clone();
-    relations.insert(id, Relation { fields: fields.clone(), batch, reservation });
+    relations.insert(id, Relation { fields: fields.clone(), batch, reservation, source: None });
     let plan = plan.join(JoinKind::Anti, Plan::Reference { id, fields }, join_keys, None);
     Ok(Arc::new(Pipeline { plan, relations }))
 }

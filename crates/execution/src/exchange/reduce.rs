@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cutwise_algebra::Combine;
 use cutwise_collective::{Communicator, FlowControl};
 use cutwise_job::JobResult;
-use cutwise_operators::combine_batches;
+use cutwise_operators::{Reservation, combine_batches};
 use cutwise_runtime::{PlantedFault, is_fault_planted};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, hash_rows, mix_bits};
@@ -23,10 +23,13 @@ use super::chunks::{
     split_by_weight,
 };
 use super::merge_buffer::MergeBuffer;
+use crate::stage::{SpillWriter, SpilledBlock, compute_block_bytes};
 
 const HASH_RANGE: usize = 1 << 16;
 /// A streaming relay holds rows until they have this many bytes, so that they share a message.
 const COALESCED_BYTES: usize = 400;
+/// The root spills the rows that it receives beyond this many times the bytes that a stage holds.
+const RECEIVED_BYTES_FACTOR: usize = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Chunk {
@@ -51,14 +54,15 @@ impl Contribution {
 }
 
 impl ExchangeRun<'_> {
-    /// Returns all senders' rows, combined, on the root of `route`, and no rows elsewhere.
+    /// Returns all senders' rows, combined, on the root of `route`, and no rows elsewhere. The rows
+    /// of the returned blocks are not yet combined with the others.
     pub(super) async fn reduce(
         &self,
         rows: Batch,
         route: &Route,
         combine: &Combine,
         communicator: &Communicator,
-    ) -> JobResult<Batch> {
+    ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
         let rank = communicator.rank();
         let is_root = rank == route.trees[0].0.root;
         let rows = if matches!(combine, Combine::Concatenate) || is_root || rows.row_count < 2 {
@@ -93,12 +97,15 @@ impl ExchangeRun<'_> {
                 },
                 byte_limit: limit.len() as u64,
             });
-        let stripes: Vec<Stripe> = stripes.collect();
+        let mut stripes: Vec<Stripe> = stripes.collect();
+        let own_blocks = self.spilled_blocks.unwrap_or_default();
         if is_root {
-            let mut batches =
-                try_join_all(stripes.into_iter().map(Stripe::collect_rows).collect::<Vec<_>>())
-                    .await?
-                    .concat();
+            let collections = stripes.into_iter().map(Stripe::collect_rows).collect::<Vec<_>>();
+            let (mut batches, mut blocks) = (Vec::new(), own_blocks.to_vec());
+            for (stripe_batches, stripe_blocks) in try_join_all(collections).await? {
+                batches.extend(stripe_batches);
+                blocks.extend(stripe_blocks);
+            }
             if is_fault_planted(PlantedFault::DuplicatePartial) {
                 batches.extend(batches.first().cloned());
             }
@@ -106,14 +113,15 @@ impl ExchangeRun<'_> {
                 batches.pop();
             }
             batches.push(rows);
-            return Ok(self.combine_batches(combine, batches).await?);
+            return Ok((self.combine_batches(combine, batches).await?, blocks));
         }
+        let _reservation = self.send_blocks(own_blocks, route, &mut stripes).await?;
         let rows = if contribution.is_truncated { Batch::empty(self.fields.len()) } else { rows };
         if *self.senders == NodeSet::single(rank)
             && stripes.iter().all(|stripe| stripe.pending_children.is_empty())
         {
             self.send_as_only_sender(rows, route, stripes).await?;
-            return Ok(Batch::empty(self.fields.len()));
+            return Ok((Batch::empty(self.fields.len()), Vec::new()));
         }
         let shares = self.split_rows(rows, route, combine, is_streamed, rank).await?;
         let (leaves, relays): (Vec<_>, Vec<_>) = stripes
@@ -122,7 +130,38 @@ impl ExchangeRun<'_> {
             .partition(|(stripe, _)| stripe.pending_children.is_empty());
         let groups = relays.into_iter().map(|relay| vec![relay]).chain([leaves]);
         try_join_all(groups.map(relay_stripes).collect::<Vec<_>>()).await?;
-        Ok(Batch::empty(self.fields.len()))
+        Ok((Batch::empty(self.fields.len()), Vec::new()))
+    }
+
+    /// Sends each of `blocks` as a sorted run of its own. Relays then merge fewer rows, and the root
+    /// merges the rest. The result covers the chunks for the root, which no flow control bounds.
+    async fn send_blocks(
+        &self,
+        blocks: &[SpilledBlock],
+        route: &Route,
+        stripes: &mut [Stripe<'_>],
+    ) -> Result<Reservation> {
+        let rank = self.interpreter.rank;
+        let mut reservation = rank.local.reserve_memory(0)?;
+        for block in blocks {
+            if stripes.iter().any(|stripe| stripe.contribution.is_truncated) {
+                break;
+            }
+            let block = block.clone();
+            let (combine, is_streamed) = (stripes[0].combine, stripes[0].is_streamed);
+            let rows =
+                self.interpreter.compute_rows(usize::MAX, move |_| block.read_rows()).await?;
+            let shares = self.split_rows(rows, route, combine, is_streamed, rank.id()).await?;
+            for (stripe, rows) in stripes.iter_mut().zip(shares) {
+                let Some(parent) = stripe.tree.get_parent(rank.id()) else { continue };
+                let earlier_bytes = stripe.sent_bytes;
+                stripe.send_batches(parent, vec![rows]).await?;
+                if parent == stripe.tree.root {
+                    reservation.grow((stripe.sent_bytes - earlier_bytes) as usize)?;
+                }
+            }
+        }
+        Ok(reservation)
     }
 
     /// Deals whole chunks to the trees, so that the chunks of equal rows are equal on any route.
@@ -230,7 +269,7 @@ struct Stripe<'a> {
     combine: &'a Combine,
     is_streamed: bool,
     channel: Communicator,
-    /// Is not used on the links to the root, which holds all rows anyway.
+    /// Is not used on the links to the root, which stores all rows anyway.
     flow_control: FlowControl,
     /// Invariant: `contribution` includes a child exactly once if and only if it has left this set.
     pending_children: NodeSet,
@@ -263,13 +302,27 @@ impl Stripe<'_> {
     }
 
     /// Runs on the root.
-    async fn collect_rows(mut self) -> JobResult<Vec<Batch>> {
-        let mut reservation = self.run.interpreter.rank.local.resources.memory.create_reservation();
-        let mut batches = Vec::new();
+    async fn collect_rows(mut self) -> JobResult<(Vec<Batch>, Vec<SpilledBlock>)> {
+        let interpreter = self.run.interpreter;
+        let mut reservation = interpreter.rank.local.resources.memory.create_reservation();
+        let mut max_bytes =
+            RECEIVED_BYTES_FACTOR * interpreter.get_max_held_bytes() / self.tree_count;
+        let (mut batches, mut writer) = (Vec::new(), SpillWriter::default());
         while !self.pending_children.is_empty() {
             let rows = decode_rows(&self.receive_chunk().await?.1, self.run.fields.len())?;
-            reservation.grow(rows.estimate_bytes())?;
+            let growth = reservation.grow(rows.estimate_bytes());
             batches.push(rows);
+            if self.run.spilled_blocks.is_none() {
+                growth?;
+            } else if growth.is_err() || reservation.get_byte_count() > max_bytes {
+                let batches = std::mem::take(&mut batches);
+                let write_batches = interpreter.compute_rows(usize::MAX, move |context| {
+                    writer.write_batches(batches, context).map(|()| writer)
+                });
+                writer = write_batches.await?;
+                reservation.resize(0)?;
+                max_bytes = max_bytes.min(compute_block_bytes(&interpreter.rank.local));
+            }
         }
         let (sender_count, expected_count) =
             (self.contribution.sender_count, self.run.senders.len());
@@ -282,7 +335,7 @@ impl Stripe<'_> {
         if self.contribution.is_truncated {
             return Err(self.run.meter.create_failure());
         }
-        Ok(batches)
+        Ok((batches, writer.finish()))
     }
 
     /// Returns the chunks that remain to be sent when all children have finished.

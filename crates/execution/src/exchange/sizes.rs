@@ -107,7 +107,9 @@ impl Interpreter<'_> {
         key_count: usize,
         max_estimated_bytes: u64,
     ) -> Result<OutputSize> {
-        if let Some(size) = &input.discarded {
+        if let Some(size) =
+            input.discarded.as_ref().or(input.spilled.as_ref().map(|rows| &rows.size))
+        {
             return Ok(size.clone());
         }
         let rows = input.rows.batch.clone();

@@ -12,12 +12,17 @@ pub(crate) struct StageId(pub usize);
 impl StageId {
     /// Names the stage's output in pipelines. Plans number their own relations from zero.
     pub fn to_output_id(self) -> RelationId {
-        RelationId(u32::MAX - 2 * self.0 as u32)
+        RelationId(u32::MAX - 3 * self.0 as u32)
     }
 
     /// Names the keys of the rows that the stage's exchange has handled.
     pub fn to_key_set_id(self) -> RelationId {
         RelationId(self.to_output_id().0 - 1)
+    }
+
+    /// Names the rows that the stage has spilled.
+    pub fn to_spill_id(self) -> RelationId {
+        RelationId(self.to_output_id().0 - 2)
     }
 }
 

@@ -9,6 +9,7 @@ mod graph;
 mod pipeline;
 mod profile;
 mod reuse;
+mod spill;
 
 pub(crate) use self::backlog::{Backlog, BacklogEntry, MIN_TRACKED_ROW_COUNT, Work};
 pub(crate) use self::graph::{Stage, StageGraph, StageId};
@@ -17,3 +18,4 @@ pub use self::profile::StageProfile;
 pub(crate) use self::profile::{Profiler, add_cpu_time, get_operator_profiler};
 pub use self::reuse::CacheMode;
 pub(crate) use self::reuse::OutputEntry;
+pub(crate) use self::spill::{SpillWriter, SpilledBlock, SpilledRows, compute_block_bytes};

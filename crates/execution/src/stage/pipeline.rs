@@ -10,7 +10,7 @@ use cutwise_operators::{LocalContext, Relation, execute_local, stream_local};
 use cutwise_segment::{DistinctSketch, TableSnapshot};
 use cutwise_types::{Batch, ColumnData, Result, TableId, hash_rows};
 
-use super::StageId;
+use super::{SpillWriter, SpilledRows, StageId, compute_block_bytes};
 use crate::exchange::estimate_sorted_bytes;
 
 /// Work on fewer rows than this takes less time than a switch to a compute thread.
@@ -29,6 +29,8 @@ pub(crate) struct StageOutput {
     pub deferred: Option<Arc<Pipeline>>,
     /// The size of an output that was discarded by [`Overflow::Measure`].
     pub discarded: Option<OutputSize>,
+    /// The whole output of a pipeline that spilled it. See [`Self::defer_spilled_rows`].
+    pub spilled: Option<SpilledRows>,
     /// When the rows arrived.
     pub logical_time: u32,
 }
@@ -54,9 +56,20 @@ impl OutputSize {
     }
 }
 
+impl StageOutput {
+    /// Makes the spilled rows of `stage` readable by its consumers.
+    pub fn defer_spilled_rows(mut self, stage: StageId) -> Self {
+        if let Some(rows) = self.spilled.clone() {
+            let fields = self.rows.fields.clone();
+            self.deferred = Some(Arc::new(rows.into_pipeline(stage.to_spill_id(), fields)));
+        }
+        self
+    }
+}
+
 impl From<Relation> for StageOutput {
     fn from(rows: Relation) -> Self {
-        Self { rows, deferred: None, discarded: None, logical_time: 0 }
+        Self { rows, deferred: None, discarded: None, spilled: None, logical_time: 0 }
     }
 }
 
@@ -64,8 +77,8 @@ impl From<Relation> for StageOutput {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Overflow {
     Hold,
-    /// The consumers run the pipeline themselves, unless it has an operator that blocks. They also
-    /// do so if memory is short.
+    /// The consumers run the pipeline themselves, also if memory is short. If it has an operator
+    /// that blocks, its output is spilled instead.
     Defer,
     /// As `Defer`, even if an operator blocks, provided that all runs meet the agreement.
     Recompute(Agreement),
@@ -74,6 +87,8 @@ pub(crate) enum Overflow {
         byte_limit: u64,
         /// See [`OutputSize::add_rows`].
         key_count: usize,
+        /// Whether rows within `byte_limit` are spilled instead of held.
+        may_spill: bool,
     },
 }
 
@@ -118,7 +133,12 @@ impl Pipeline {
                 _ => 0,
             });
         });
-        self.is_reference() || (!self.relations.is_empty() && Self::is_short_work(row_count))
+        let has_few_rows = !self.relations.is_empty() && Self::is_short_work(row_count);
+        (self.is_reference() || has_few_rows) && !self.reads_spilled_rows()
+    }
+
+    pub fn reads_spilled_rows(&self) -> bool {
+        self.relations.values().any(|relation| relation.source.is_some())
     }
 
     pub fn is_short_work(row_count: usize) -> bool {
@@ -167,49 +187,63 @@ impl Pipeline {
         context: &LocalContext,
     ) -> Result<StageOutput> {
         let context = &self.create_context(context);
-        let (is_held, is_deferrable) = match overflow {
-            Overflow::Hold => (true, false),
-            Overflow::Defer => (self.is_blocking(), true),
-            Overflow::Recompute(agreement) => (may_vary(&self.plan, agreement), true),
-            Overflow::Measure { .. } => (false, false),
+        let (is_held, is_deferrable, may_spill) = match overflow {
+            Overflow::Hold => (true, false, false),
+            Overflow::Defer => (false, !self.is_blocking(), self.is_blocking()),
+            Overflow::Recompute(agreement) => (may_vary(&self.plan, agreement), true, false),
+            Overflow::Measure { may_spill, .. } => (false, false, may_spill),
         };
         if is_held || self.is_reference() {
             return Ok(execute_local(&self.plan, context)?.into());
         }
+        let max_resident_bytes = max_held_bytes * HELD_AGGREGATE_FACTOR;
         if is_deferrable
             && self.plan.contains_operator(&|operator| matches!(operator, Plan::Aggregate(_)))
         {
-            max_held_bytes *= HELD_AGGREGATE_FACTOR;
+            max_held_bytes = max_resident_bytes;
         }
         let (mut chunks, mut reservation) = (Vec::new(), context.reserve_memory(0)?);
         let (mut size, mut measured_count) = (OutputSize::default(), 0);
-        let (mut byte_count, mut is_discarded) = (0, false);
+        let (mut byte_count, mut is_large, mut is_discarded) = (0, false, false);
+        let mut writer = SpillWriter::default();
         let flow = stream_local(&self.plan, context, &mut |chunk| {
             byte_count += chunk.estimate_bytes().max(chunk.row_count);
             chunks.push(chunk);
-            if byte_count > max_held_bytes {
-                let Overflow::Measure { byte_limit, key_count } = overflow else {
-                    return Ok(ControlFlow::Break(()));
-                };
-                chunks[measured_count..].iter().for_each(|chunk| size.add_rows(chunk, key_count));
-                is_discarded = size.byte_count > byte_limit;
-                chunks.truncate(if is_discarded { 0 } else { usize::MAX });
-                measured_count = chunks.len();
-            }
+            is_large |= byte_count > max_held_bytes;
             // The chunks and their concatenation exist at the same time.
-            let held_bytes = if is_discarded { 0 } else { 2 * byte_count };
-            if is_deferrable
-                && !context.try_resize_reservation(&mut reservation, held_bytes, held_bytes)
-            {
+            let held_bytes = 2 * byte_count;
+            let mut try_reserve = |spare_bytes| {
+                context.try_resize_reservation(&mut reservation, held_bytes, spare_bytes)
+            };
+            if is_deferrable && (is_large || !try_reserve(held_bytes)) {
                 return Ok(ControlFlow::Break(()));
             }
-            context.resize_reservation(&mut reservation, held_bytes).map(ControlFlow::Continue)
+            let max_bytes =
+                if writer.is_empty() { max_resident_bytes } else { compute_block_bytes(context) };
+            let must_spill = may_spill && (byte_count > max_bytes || !try_reserve(held_bytes));
+            is_large |= must_spill;
+            if is_large && let Overflow::Measure { byte_limit, key_count, .. } = overflow {
+                chunks[measured_count..].iter().for_each(|chunk| size.add_rows(chunk, key_count));
+                is_discarded = size.byte_count > byte_limit;
+                measured_count = chunks.len();
+            }
+            if is_discarded || must_spill {
+                let chunks = std::mem::take(&mut chunks);
+                (byte_count, measured_count) = (0, 0);
+                if !is_discarded {
+                    writer.write_batches(chunks, context)?;
+                }
+            }
+            context.resize_reservation(&mut reservation, 2 * byte_count).map(ControlFlow::Continue)
         })?;
         let mut output = StageOutput::from(Relation::empty(self.plan.get_fields()));
         if flow.is_break() {
             output.deferred = Some(self.clone());
         } else if is_discarded {
             output.discarded = Some(size);
+        } else if !writer.is_empty() {
+            writer.write_batches(chunks, context)?;
+            output.spilled = Some(SpilledRows { blocks: writer.finish(), size });
         } else {
             output.rows.batch = Batch::concatenate(output.rows.fields.len(), &chunks);
             reservation.resize(byte_count)?;

@@ -65,6 +65,7 @@ impl<'a> OutputEntry<'a> {
         context: &'a LocalContext,
     ) -> Option<Self> {
         if mode == CacheMode::Off
+            || pipeline.reads_spilled_rows()
             || (mode == CacheMode::On && pipeline.count_input_rows(context) < MIN_ROW_COUNT)
         {
             return None;

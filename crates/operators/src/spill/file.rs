@@ -15,7 +15,7 @@ pub trait SpillStorage: Send + Sync {
 }
 
 /// Dropping it frees its bytes.
-pub trait SpillFile {
+pub trait SpillFile: Send + Sync {
     fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn read_bytes(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
 }
@@ -45,7 +45,8 @@ impl SpillFile for File {
     }
 }
 
-pub(super) fn convert_io_error(error: io::Error) -> Error {
+/// Describes a failed operation on a spill file.
+pub fn convert_io_error(error: io::Error) -> Error {
     let state = match error.kind() {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
         _ => SqlState::IO_ERROR,

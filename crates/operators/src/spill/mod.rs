@@ -5,6 +5,6 @@ mod file;
 mod partitioner;
 mod store;
 
-pub use file::{SpillDirectory, SpillFile, SpillStorage};
+pub use file::{SpillDirectory, SpillFile, SpillStorage, convert_io_error};
 pub(crate) use partitioner::{BufferedRows, KeyHasher, PartitionBuffer, select_partitions};
 pub(crate) use store::{RowStore, RowWriter};

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::Window;
 use cutwise_expression::Expr;
-use cutwise_types::Result;
+use cutwise_types::{Column, ColumnData, Result, Value};
 use frame::Page;
 use rows::SortedRows;
 use top_rows::{RankLimit, stream_top_rows};
@@ -73,7 +73,7 @@ fn emit_results(window: &Window, sorted: &SortedRows<'_>, sink: &mut Sink<'_>) -
         for ((_, call), totals) in window.calls.iter().zip(&mut page_totals) {
             context.check_cancellation()?;
             let results = functions::compute_call(call, &page, totals)?;
-            let byte_count = reservation.get_byte_count() + results.estimate_bytes();
+            let byte_count = reservation.get_byte_count() + estimate_result_bytes(&results);
             context.resize_reservation(&mut reservation, byte_count)?;
             output.columns.push(Arc::new(results));
         }
@@ -82,4 +82,13 @@ fn emit_results(window: &Window, sorted: &SortedRows<'_>, sink: &mut Sink<'_>) -
         try_continue!(sink(output));
     }
     Ok(Flow::Continue(()))
+}
+
+/// Consecutive rows with one frame share their array, which counts once.
+fn estimate_result_bytes(results: &Column) -> usize {
+    let ColumnData::Generic(values) = &results.data else { return results.estimate_bytes() };
+    let runs = values.chunk_by(|left, right| {
+        matches!((left, right), (Value::Array(left), Value::Array(right)) if Arc::ptr_eq(left, right))
+    });
+    runs.map(|run| run[0].estimate_bytes() + size_of_val(&run[1..])).sum()
 }
