@@ -28,3 +28,15 @@ each commit. All 139 answers of every run were exact. Other tenants took CPU tim
 | Write acknowledgements, median | (2,113, 18), 21 ms | (234), 26, 25 ms |
 | The cluster's start | (17, 22), 12 s | (26), 22, 23 s |
 | CPU time after the start | (491, 375), 355 s | (498), 358, 356 s |
+
+With `SEED=730519`, every answer was exact again:
+
+| | `7d8482e` | `75e2747` |
+| --- | --- | --- |
+| First runs, median | 0.209 to 0.211 s | 0.210 to 0.214 s |
+| Peak, median | 0.246 to 0.257 s | 0.246 to 0.273 s |
+| Peak, p99 | 0.358 to 0.426 s | 0.373 to 0.470 s |
+| Write acknowledgements, median | 17 to 19 ms | 22 to 27 ms |
+| Write acknowledgements, p99 | 242 to 268 ms | 256 to 358 ms |
+| The cluster's start | 10 to 14 s | 22 s |
+| CPU time after the start | 337 to 343 s | 353 to 373 s |
