@@ -181,9 +181,9 @@ impl Session {
             });
         }
         let earlier_tables = self.transaction.writes.routed_tables.clone();
-        self.transaction.writes.routed_tables.extend(operation.get_written_table());
         loop {
             let mut step = self.build_step(operation.clone(), is_last)?;
+            self.transaction.writes.routed_tables.extend(operation.get_written_table());
             let routed = self.transaction.routed.as_mut().expect("the channel is open");
             routed.sequence_number += 1;
             routed.is_committing = is_last;
@@ -201,7 +201,8 @@ impl Session {
                     return Ok(output);
                 }
                 StepReply::NewerCatalog(version) => {
-                    drop(self.node.catalog.wait_for_version(version).await?)
+                    self.transaction.writes.routed_tables.clone_from(&earlier_tables);
+                    self.node.catalog.wait_for_version(version).await?;
                 }
                 StepReply::UnreadableHomes(homes) => {
                     self.transaction.writes.routed_tables = earlier_tables;
@@ -232,7 +233,9 @@ impl Session {
                     table.ok_or_else(|| Error::internal("the table of a COPY is not bound"))?;
                 find_committed_table(&catalog, table)?;
             }
-            _ => binding.check_catalog(&catalog)?,
+            _ => {
+                binding.check_catalog(&catalog).inspect_err(|_| self.is_binding_outdated = true)?
+            }
         }
         if let Some(login) = &mut self.login {
             login.check_role(&catalog)?;

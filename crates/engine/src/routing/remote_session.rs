@@ -17,9 +17,10 @@ use crate::{Command, Session, TransactionStatus};
 impl Session {
     pub(super) async fn execute_step(&mut self, step: Step) -> StepReply {
         self.discard_cancellation();
-        self.node_selection = Arc::default();
-        let result = match self.node.catalog.wait_for_version(step.catalog_version).await {
-            Ok(catalog) if catalog.version > step.catalog_version => {
+        (self.node_selection, self.is_binding_outdated) = Default::default();
+        let bound_version = step.catalog_version;
+        let result = match self.node.catalog.wait_for_version(bound_version).await {
+            Ok(catalog) if catalog.version > bound_version => {
                 return StepReply::NewerCatalog(catalog.version);
             }
             Ok(catalog) => self.apply_step(step, catalog).await,
@@ -28,6 +29,10 @@ impl Session {
         if result.is_err() {
             if let Some(homes) = self.node_selection.get_lost_routed_nodes() {
                 return StepReply::UnreadableHomes(homes);
+            }
+            let version = self.node.catalog.get_snapshot().version;
+            if self.is_binding_outdated && version > bound_version {
+                return StepReply::NewerCatalog(version);
             }
             self.fail_transaction();
             // Even an implicit transaction must not continue without the writes that it has lost.
@@ -113,7 +118,9 @@ impl Session {
     /// In a remote session, replaces the binding of each attempt with that of the client's node.
     pub(crate) fn adopt_routed_binding(&mut self) -> Result<()> {
         if let Some(binding) = &self.routed_binding {
-            binding.check_catalog(&self.bound_catalog)?;
+            binding
+                .check_catalog(&self.bound_catalog)
+                .inspect_err(|_| self.is_binding_outdated = true)?;
             self.bound_catalog = binding.catalog.clone();
             self.node_selection =
                 Arc::new(NodeSelection::with_routed_nodes(binding.readable_nodes.clone()));

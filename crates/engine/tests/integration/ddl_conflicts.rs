@@ -192,16 +192,32 @@ async fn row_acknowledged_after_an_interrupted_drop_is_kept() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "changed during the statement")]
-async fn known_bug_routed_block_fails_beside_an_added_column() {
-    let cluster = start_cluster().await;
-    let insert = "BEGIN; INSERT INTO counters (cutwise_node, id) VALUES ('s001', 1);";
-    let block = insert.to_owned() + &"SELECT count(*) FROM counters, regions;".repeat(100);
-    let add_columns = async {
-        for index in 0..20 {
-            let change = format!("ALTER TABLE regions ADD COLUMN note_{index} TEXT");
-            cluster.run_sql(NodeId(2), &change).await.unwrap();
+async fn routed_block_is_bound_again_beside_an_added_column() {
+    for (statement, expected) in [
+        ("SELECT count(*) FROM counters, regions;", "[1|0]"),
+        (
+            "UPDATE counters SET total = total + 1 + (SELECT count(*) FROM regions) WHERE cutwise_node = 's001';",
+            "[1|100]",
+        ),
+        (
+            "SAVEPOINT s; UPDATE counters SET total = total + 1000 WHERE cutwise_node = 's001'; ROLLBACK TO s; RELEASE s;
+             INSERT INTO counters (cutwise_node, id) SELECT 's001', max(id) + 1 FROM counters LEFT JOIN regions ON true;",
+            "[101|0]",
+        ),
+    ] {
+        for changing_node in 0..3 {
+            let cluster = start_cluster().await;
+            let insert = "BEGIN; INSERT INTO counters (cutwise_node, id) VALUES ('s001', 1);";
+            let block = format!("{insert}{}COMMIT", statement.repeat(100));
+            let add_columns = async {
+                for index in 0..20 {
+                    let change = format!("ALTER TABLE regions ADD COLUMN note_{index} TEXT");
+                    cluster.run_sql(NodeId(changing_node), &change).await.unwrap();
+                }
+            };
+            tokio::join!(cluster.run_sql(NodeId(0), &block), add_columns).0.unwrap();
+            let script = format!("3: SELECT count(*), sum(total) FROM counters => {expected}");
+            check_script(&cluster, &script).await;
         }
-    };
-    tokio::join!(cluster.run_sql(NodeId(0), &block), add_columns).0.unwrap();
+    }
 }
