@@ -403,15 +403,11 @@ impl PendingWrite {
     }
 
     async fn wait_for_fences(&self) {
-        let find_expiry =
-            |fences: &Fences| fences.find_blocking_expiry(self.position, Some(&self.tables));
-        if find_expiry(&self.copy.fences.read_value()).is_some() {
-            self.copy.update_state(CopyState::handle_fence_wait);
-            let check = |fences: &Fences| {
-                find_expiry(fences).map_or(Readiness::Ready(()), Readiness::PendingUntil)
-            };
-            self.copy.fences.wait_until(check).await;
-        }
+        let check = |fences: &Fences| {
+            let expiry = fences.find_blocking_expiry(self.position, Some(&self.tables));
+            expiry.map_or(Readiness::Ready(()), Readiness::PendingUntil)
+        };
+        self.copy.fences.wait_until(check).await;
         self.copy.wait_until(|state| self.check_untracked_fences(state)).await;
     }
 

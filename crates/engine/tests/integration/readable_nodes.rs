@@ -164,6 +164,28 @@ async fn isolated_node_with_a_write_in_doubt_refuses_only_the_written_table() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn write_after_an_isolation_is_not_in_doubt_on_a_busy_node() {
+    for delay_ms in [25, 100, 200, 450] {
+        let cluster = start_grid().await;
+        sleep(Duration::from_secs(3)).await;
+        let repeat_statement = async |node, text| {
+            for _ in 0..20 {
+                cluster.run_sql(NodeId(node), text).await.unwrap();
+            }
+        };
+        tokio::join!(
+            repeat_statement(3, "INSERT INTO readings VALUES (3, 2)"),
+            repeat_statement(7, "SELECT count(*) FROM readings")
+        );
+        cluster.network.isolate_node(NodeId(3));
+        sleep(Duration::from_millis(delay_ms)).await;
+        let script = "3: INSERT INTO readings VALUES (3, 1) => 40003
+            3: SELECT count(*) FROM live_readings => [21]";
+        check_script(&cluster, script).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn notice_names_more_nodes_than_an_error_does() {
     let pairs = Vec::from_iter((1..53).map(|index| (index / 2, index)));
     let topology = Topology::from_pairs(53, &pairs).unwrap();

@@ -31,10 +31,6 @@ use crate::protocol::{AppendReply, AppendRequest, CandidateReport, Request, Sess
 const POLL_INTERVAL: Duration = Duration::from_secs(4);
 /// A session needs no ping for this long after a reply.
 const MAX_IDLE_TIME: Duration = Duration::from_millis(20);
-/// Writes that wait for fences cannot spare a round trip. For this long after such a wait, a ping is
-/// sent only if the link has been silent for [`MAX_LINK_SILENCE`].
-const FENCED_PERIOD: Duration = Duration::from_secs(5);
-const MAX_LINK_SILENCE: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 struct Replicator<'a> {
@@ -167,7 +163,7 @@ impl Replicator<'_> {
             && last.position > session.ping_position
         {
             session.ping_position = last.position;
-            if self.needs_ping(state, session) {
+            if session.reply_time.elapsed() > MAX_IDLE_TIME {
                 return Readiness::Ready(Step::Ping);
             }
         }
@@ -178,14 +174,6 @@ impl Replicator<'_> {
                 session.find_unstaged_segment(state).map_or(Step::Append, Step::Stage),
             ),
         }
-    }
-
-    fn needs_ping(&self, state: &CopyState, session: &Session) -> bool {
-        let is_fenced =
-            state.get_home().fence_wait_time.is_some_and(|time| time.elapsed() < FENCED_PERIOD);
-        let is_link_silent =
-            || self.context.get_link_silence(self.node).is_none_or(|time| time > MAX_LINK_SILENCE);
-        session.reply_time.elapsed() > MAX_IDLE_TIME && (!is_fenced || is_link_silent())
     }
 
     async fn exchange_ping(&self, session: &mut Session) -> Result<()> {

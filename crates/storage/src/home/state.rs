@@ -52,8 +52,6 @@ pub(crate) struct HomeState {
     pub damaged_candidates: NodeSet,
     /// The position of the last seal that this process lifted. No earlier process wrote beyond it.
     pub lifted_position: Option<Position>,
-    /// When a fence last delayed the acknowledgement of a write.
-    pub fence_wait_time: Option<Instant>,
     /// When a candidate last reported that it is downloading row ids, or a segment of a pending entry.
     pub download_report_time: Option<Instant>,
     /// The home's neighbours in the last topology that a candidate is known to have.
@@ -314,10 +312,6 @@ impl CopyState {
             peer.is_disk_full = reply.is_disk_full;
         });
         self.advance_confirmation();
-    }
-
-    pub fn handle_fence_wait(&mut self) {
-        self.get_home_mut().fence_wait_time = Some(Instant::now());
     }
 
     /// A candidate has a catalog version in which the home has `neighbours`.
