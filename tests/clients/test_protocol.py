@@ -6,6 +6,7 @@ The expected replies are PostgreSQL's. Under `scripts/with-postgres` they are ch
 import os
 import socket
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -115,6 +116,17 @@ CASES = {
             "S",
         ],
         "BEGIN, SAVEPOINT, ready T, ROLLBACK, ROLLBACK, ready T",
+    ),
+    "FETCH is prepared before its cursor": (
+        [
+            *["P|f|FETCH 2 FROM c", "B||f", "E||0", "S"],
+            f"Q|BEGIN; DECLARE c CURSOR FOR {SERIES}",
+            *["B||f", "D|P", "E||0", "B||f", "E||0", "S"],
+        ],
+        (
+            "34000, ready I, BEGIN, DECLARE CURSOR, ready T, "
+            "(1), (2), FETCH 2, (3), (4), FETCH 2, ready T"
+        ),
     ),
     "portal name is unique": ([f"P||{SERIES}", "B|p|", "B|p|", "S"], "42P03, ready I"),
     "portal ends with its transaction": (
@@ -296,8 +308,7 @@ def test_single_statement_is_retried_despite_a_step_before_sync(dsn, last_step):
         list(executor.map(run_updates, range(4)))
 
 
-@pytest.mark.xfail(raises=psycopg.OperationalError, strict=True)
-def test_known_bug_bind_signals_a_session(dsn):
+def test_bind_without_execute_signals_no_session(dsn):
     with (
         psycopg.connect(dsn, sslmode="disable", autocommit=True) as connection,
         psycopg.connect(dsn, autocommit=True) as target,
@@ -305,3 +316,58 @@ def test_known_bug_bind_signals_a_session(dsn):
         query = f"SELECT pg_terminate_backend({target.info.backend_pid})"
         exchange_steps(connection, [f"P||{query}", "B||", "C|P", "S"])
         target.execute("SELECT 1")
+
+
+LARGE_ROW_COUNT = 5000
+LARGE_VALUE = "repeat('x', 20000)"
+LARGE_QUERY = f"SELECT {LARGE_VALUE} FROM generate_series(1, {LARGE_ROW_COUNT})"
+
+
+def interrupt_transfer(connection, steps, interrupt):
+    """Calls `interrupt` at the first row, and returns the last reply before `ready`."""
+    with socket.socket(fileno=os.dup(connection.fileno())) as client:
+        client.settimeout(60)
+        client.sendall(b"".join(map(encode_step, steps)))
+        with client.makefile("rb") as stream:
+            while not (last_reply := read_reply(stream) or "").startswith("("):
+                assert not last_reply.startswith("ready")
+            interrupt()
+            while not (reply := read_reply(stream) or "").startswith("ready"):
+                last_reply = reply
+    return last_reply
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected"),
+    [
+        ([f"Q|{LARGE_QUERY}"], "57014"),
+        ([*list_steps(LARGE_QUERY), "S"], "57014"),
+        ([f"Q|BEGIN; {INSERT}; {LARGE_QUERY}"], "57014"),
+        ([f"Q|{INSERT}; {LARGE_QUERY}"], f"SELECT {LARGE_ROW_COUNT}"),
+        *(
+            (
+                [
+                    f"Q|INSERT INTO wire (id, cutwise_node) SELECT g, '{home}' FROM "
+                    + f"generate_series(1, {LARGE_ROW_COUNT}) g RETURNING left({LARGE_VALUE}, 5000)"
+                ],
+                f"INSERT 0 {LARGE_ROW_COUNT}",
+            )
+            for home in "ab"
+        ),
+    ],
+)
+def test_cancellation_stops_a_transfer_unless_a_write_is_committed(
+    dsn, steps, expected
+):
+    with psycopg.connect(dsn, sslmode="disable", autocommit=True) as connection:
+        connection.execute("DROP TABLE IF EXISTS wire; CREATE TABLE wire (id integer)")
+        assert interrupt_transfer(connection, steps, connection.cancel_safe) == expected
+
+
+def test_statement_timeout_stops_a_transfer_and_closes_its_cursor(dsn):
+    with psycopg.connect(dsn, sslmode="disable", autocommit=True) as connection:
+        connection.execute(f"DECLARE c CURSOR WITH HOLD FOR {LARGE_QUERY}")
+        connection.execute("SET statement_timeout = '3s'")
+        steps = ["Q|FETCH ALL FROM c"]
+        assert interrupt_transfer(connection, steps, lambda: time.sleep(3.1)) == "57014"
+        assert exchange_steps(connection, steps) == ["34000", "ready I"]

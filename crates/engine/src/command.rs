@@ -79,10 +79,6 @@ impl Command {
         Self { statement, request: self.request.clone(), description: None }
     }
 
-    pub fn is_query(&self) -> bool {
-        self.statement.is_query()
-    }
-
     /// Returns the command as it is prepared in the session time zone `zone`.
     pub(crate) fn into_prepared(mut self, description: Arc<Description>, zone: &TimeZone) -> Self {
         self.statement.fix_literal_zone(zone);

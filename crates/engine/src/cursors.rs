@@ -78,7 +78,8 @@ impl Session {
             return Ok(StatementResult::from_tag(format!("MOVE {}", indexes.len())));
         }
         let (columns, batch) = (cursor.rows.columns.clone(), cursor.rows.batch.take(&indexes));
-        let rows = self.hold_rows(columns, batch)?;
+        let mut rows = self.hold_rows(columns, batch)?;
+        rows.cursor_name = Some(name.to_owned());
         Ok(StatementResult { tag: format!("FETCH {}", indexes.len()), rows: Some(rows) })
     }
 
@@ -94,6 +95,10 @@ impl Session {
 
     pub fn get_cursor_columns(&self, name: &str) -> Option<&[OutputColumn]> {
         Some(&self.cursors.get(name)?.rows.columns)
+    }
+
+    pub(crate) fn has_uncommitted_holdable_cursor(&self) -> bool {
+        self.cursors.values().any(|cursor| cursor.is_holdable && cursor.savepoint_id.is_some())
     }
 
     pub(crate) fn commit_cursors(&mut self) {

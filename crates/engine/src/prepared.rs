@@ -92,11 +92,23 @@ impl Session {
                 });
                 self.record_outcome(result, start_time)
             }
-            None => {
-                let description = Description { parameter_types: Vec::new(), columns: None };
-                self.add_prepared_statement(name, None, description)
-            }
+            None => self.add_prepared_statement(name, None, Description::default()),
         }
+    }
+
+    /// Returns the statement `name` for a new portal. A `FETCH` that was prepared before its cursor
+    /// existed gets that cursor's columns.
+    pub fn get_portal_statement(&self, name: &str) -> Result<Arc<PreparedStatement>> {
+        let statement = self.prepared_statements.get_statement(name)?;
+        let Some(cursor_name) = &statement.description.undeclared_cursor_name else {
+            return Ok(statement.clone());
+        };
+        let columns = self.get_cursor_columns(cursor_name).map(<[_]>::to_vec);
+        let description = Arc::new(Description { columns, ..(*statement.description).clone() });
+        let zone = self.get_time_zone();
+        let command = statement.command.clone();
+        let command = command.map(|command| command.into_prepared(description.clone(), &zone));
+        Ok(Arc::new(PreparedStatement { command, description, _reservation: None }))
     }
 
     /// Logs `error` of the parameters of `command`.

@@ -28,6 +28,10 @@ pub struct ResultSet {
     pub batch: Batch,
     /// That of the session when the statement ran, which a commit may have reset since.
     pub time_zone: TimeZone,
+    /// Whether a change was committed with the statement, which therefore must not fail any more.
+    pub(crate) has_committed_changes: bool,
+    /// The cursor that the rows were fetched from.
+    pub(crate) cursor_name: Option<String>,
     /// Counts the rows against the memory limit while a slow client reads them.
     _reservation: Option<SharedReservation>,
 }
@@ -70,7 +74,14 @@ impl ResultSet {
         batch: Batch,
         reservation: SharedReservation,
     ) -> Self {
-        Self { columns, batch, time_zone: TimeZone::UTC, _reservation: Some(reservation) }
+        Self {
+            columns,
+            batch,
+            time_zone: TimeZone::UTC,
+            has_committed_changes: false,
+            cursor_name: None,
+            _reservation: Some(reservation),
+        }
     }
 
     pub(crate) fn from_text_rows<const N: usize>(
@@ -84,6 +95,8 @@ impl ResultSet {
                 .into(),
             batch: Batch::from_rows(N, &rows),
             time_zone: TimeZone::UTC,
+            has_committed_changes: false,
+            cursor_name: None,
             _reservation: None,
         }
     }

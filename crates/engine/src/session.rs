@@ -296,6 +296,9 @@ impl Session {
         };
         if let Outcome::Complete(StatementResult { rows: Some(rows), .. }) = &mut outcome {
             rows.time_zone = self.get_time_zone();
+            rows.has_committed_changes = is_last
+                && self.transaction.status == TransactionStatus::Idle
+                && self.has_uncommitted_changes();
             check_local_times(&rows.batch, &rows.columns, &rows.time_zone)?;
             if self.routed_binding.is_some() {
                 check_reply_size(rows.batch.clone()).await?;

@@ -142,11 +142,15 @@ pub struct Parameter {
     pub data_type: DataType,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Description {
     pub parameter_types: Vec<DataType>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Vec<OutputColumn>>,
+    /// Whether the statement is a query without any side effect.
+    pub is_pure_query: bool,
+    /// Set for a `FETCH` whose cursor does not exist yet, and whose `columns` are therefore unknown.
+    pub undeclared_cursor_name: Option<String>,
 }
 
 impl Description {

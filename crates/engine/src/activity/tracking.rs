@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cutwise_execution::{QueryOrigin, format_node_names};
 use cutwise_sql::OutputColumn;
 use cutwise_types::{Batch, Error, Result, SqlState};
+use futures::FutureExt;
 use tokio::time::Instant;
 
 use super::{ActivityFilter, ActivityReport};
@@ -94,6 +95,34 @@ impl Session {
         };
         self.entry.state.lock().stalled_since = None;
         result
+    }
+
+    /// Fails if the current statement was cancelled or has timed out.
+    pub fn check_interruption(&self) -> Result<()> {
+        self.wait_for_interruption().now_or_never().map_or(Ok(()), Err)
+    }
+
+    /// Fails if the transfer of `rows` must stop. That closes their cursor, whose position is
+    /// already past the unsent rows.
+    pub fn check_transfer_interruption(&mut self, rows: &ResultSet) -> Result<()> {
+        match self.check_interruption() {
+            Err(error) if !rows.has_committed_changes => {
+                self.cursors.retain(|name, _| Some(name) != rows.cursor_name.as_ref());
+                self.record_outcome(Err(error), self.statement_start_time)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a commit of the transaction would differ from its rollback.
+    pub(crate) fn has_uncommitted_changes(&self) -> bool {
+        let transaction = &self.transaction;
+        !transaction.writes.is_empty()
+            || !transaction.bulk_loads.is_empty()
+            || transaction.has_run_ddl
+            || transaction.routed.is_some()
+            || transaction.settings.after_commit.is_some()
+            || self.has_uncommitted_holdable_cursor()
     }
 
     pub fn wait_for_termination(&self) -> impl Future<Output = Error> + use<> {

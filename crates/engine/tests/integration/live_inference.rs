@@ -106,3 +106,35 @@ async fn marginals_read_the_writes_of_their_transaction_on_another_home() {
     );
     check_script(&start_with_model().await, &script).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn rolled_back_factors_affect_no_later_query() {
+    let query = "SELECT probability FROM marginals('model', ARRAY['storm']) WHERE state = 1";
+    // Every transaction gives these rows the same provisional row ids.
+    let format_insert = |weight: u32| {
+        format!(
+            "INSERT INTO model VALUES (NULL, -1, '{{storm}}', '{{0}}', 1), (NULL, -1, '{{storm}}', '{{1}}', {weight})"
+        )
+    };
+    let [to_half, to_three_quarters, to_seven_eighths] = [3, 9, 21].map(format_insert);
+    // The larger fragment has sections.
+    for row_count in [0, 20_000] {
+        let script = format!(
+            "1: INSERT INTO model SELECT NULL, 2 + id / 2, ARRAY['v' || id / 2], ARRAY[id % 2], 1 FROM generate_series(0, {row_count} - 1) AS id => INSERT 0 {row_count}
+            1: {query} => [0.25]
+            1: BEGIN; {to_half}; {query} => [0.5]
+            1b: {query} => [0.25]
+            1: ROLLBACK; BEGIN; {to_three_quarters}; {query} => [0.75]
+            1: ROLLBACK; BEGIN; SAVEPOINT start; {to_half}; {query} => [0.5]
+            1: ROLLBACK TO start; {to_seven_eighths}; {query} => [0.875]
+            1: ROLLBACK TO start; {query} => [0.25]
+            1: DELETE FROM model WHERE note = 'prior' AND cutwise_node = current_node(); {query} => [0.5]
+            1: ROLLBACK; {query} => [0.25]
+            3: {query} => [0.25]
+            1: {to_three_quarters} => INSERT 0 2
+            1: {query} => [0.75]
+            3: {query} => [0.75]"
+        );
+        check_script(&start_with_model().await, &script).await;
+    }
+}

@@ -226,7 +226,7 @@ impl Connection {
         rows: &ResultSet,
         range: Range<usize>,
         formats: &[ValueFormat],
-    ) -> io::Result<()> {
+    ) -> WireResult {
         let columns = rows.columns.iter().enumerate();
         let fields: Vec<_> = columns
             .map(|(index, column)| (column.data_type.clone(), get_format(formats, index)))
@@ -235,7 +235,16 @@ impl Connection {
         let encode_row = move |batch: &Batch, row, body: &mut Vec<u8>| {
             encode_tuple(batch, row, &fields, &zone, body)
         };
-        self.writer.write_rows(MESSAGE_TYPE_BYTE_DATA_ROW, &rows.batch, range, encode_row).await
+        let check_interruption = || self.session.check_transfer_interruption(rows);
+        self.writer
+            .write_rows(
+                MESSAGE_TYPE_BYTE_DATA_ROW,
+                &rows.batch,
+                range,
+                encode_row,
+                check_interruption,
+            )
+            .await
     }
 
     fn queue_notices(&mut self) -> io::Result<()> {

@@ -112,8 +112,15 @@ impl Connection {
                 }
                 encoder.encode_row(batch, row, body);
             };
+            let session = &mut self.session;
             self.writer
-                .write_rows(MESSAGE_TYPE_BYTE_COPY_DATA, &batch, 0..batch.row_count, encode_row)
+                .write_rows(
+                    MESSAGE_TYPE_BYTE_COPY_DATA,
+                    &batch,
+                    0..batch.row_count,
+                    encode_row,
+                    move || session.check_interruption(),
+                )
                 .await?;
             row_count += batch.row_count;
         }

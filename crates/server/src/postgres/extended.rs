@@ -1,11 +1,8 @@
 //! The extended query protocol: prepared statements and portals.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use cutwise_engine::{
-    Command, InputFormat, PreparedStatement, SharedReservation, StatementResult,
-    estimate_decoding_memory,
+    Command, InputFormat, SharedReservation, StatementResult, estimate_decoding_memory,
 };
 use cutwise_formats::{ValueFormat, decode_binary_value, decode_text_value};
 use cutwise_runtime::{Reservation, check_cancellation};
@@ -37,11 +34,12 @@ impl Connection {
     }
 
     pub async fn handle_bind(&mut self, message: Bind) -> WireResult {
-        let statement = self.get_statement(&message.statement_name.unwrap_or_default())?;
+        let statement =
+            self.session.get_portal_statement(&message.statement_name.unwrap_or_default())?;
         if !statement.command.as_ref().is_some_and(Command::ends_transaction) {
             self.session.check_transaction_status()?;
         }
-        let Description { parameter_types, columns } = &*statement.description;
+        let Description { parameter_types, columns, is_pure_query, .. } = &*statement.description;
         if message.parameters.len() != parameter_types.len() {
             return Err(create_protocol_error(format!(
                 "bind message supplies {} parameters, but the prepared statement requires {}",
@@ -61,8 +59,7 @@ impl Connection {
             self.check_portal_name(name)?;
         }
         let name = message.portal_name.unwrap_or_default();
-        let is_query = statement.command.as_ref().is_some_and(Command::is_query);
-        self.pending_query = is_query.then(|| name.clone());
+        self.pending_query = is_pure_query.then(|| name.clone());
         let savepoint_id = self.session.get_latest_savepoint_id();
         let portal = Portal {
             statement,
@@ -141,6 +138,7 @@ impl Connection {
         if self.portals.get(&name).is_some_and(|portal| portal.result.is_some()) {
             self.session.check_login()?;
             self.session.check_transaction_status()?;
+            self.session.start_statement_timer()?;
         }
         let mut portal = self.portals.remove(&name).ok_or_else(|| create_portal_error(&name))?;
         let max_row_count = usize::try_from(message.max_rows).ok().filter(|&count| count > 0);
@@ -207,10 +205,6 @@ impl Connection {
             self.portals.remove(&name);
         }
         Ok(self.writer.queue_message(Backend::CloseComplete(CloseComplete::new()))?)
-    }
-
-    fn get_statement(&self, name: &str) -> Result<Arc<PreparedStatement>> {
-        self.session.prepared_statements.get_statement(name).cloned()
     }
 
     fn check_portal_name(&self, name: &str) -> Result<()> {

@@ -243,13 +243,15 @@ impl MessageWriter {
 
     /// Sends a message for each of the `rows` of `batch`, with the body that `encode_row` writes.
     /// Large batches are encoded on another thread, because a single value can take seconds.
+    /// `check_interruption` runs between chunks of whole messages.
     pub async fn write_rows(
         &mut self,
         message_type: u8,
         batch: &Batch,
         mut rows: Range<usize>,
         encode_row: impl Fn(&Batch, usize, &mut Vec<u8>) + Send + Sync + 'static,
-    ) -> io::Result<()> {
+        mut check_interruption: impl FnMut() -> Result<(), Error>,
+    ) -> WireResult {
         let is_short =
             batch.row_count <= MAX_INLINE_BYTES && batch.estimate_bytes() <= MAX_INLINE_BYTES;
         let encode_row = Arc::new(encode_row);
@@ -272,6 +274,9 @@ impl MessageWriter {
                 .map_err(io::Error::other)??;
             self.buffer.unsplit(messages);
             self.flush_if_full().await?;
+            if !rows.is_empty() {
+                check_interruption()?;
+            }
         }
         Ok(())
     }

@@ -82,10 +82,21 @@ pub fn describe(
     declared_types: &[Option<DataType>],
 ) -> Result<Description> {
     let mut binder = Binder::new(context, Parameters::Types(declared_types.to_vec()));
-    let columns = binder.bind_parsed_statement(statement)?.get_columns();
+    let mut description = Description::default();
+    match &**statement.syntax {
+        crate::parser::Syntax::Fetch(name, _) if context.get_cursor_columns(name).is_err() => {
+            description.undeclared_cursor_name = Some(name.clone());
+        }
+        _ => {
+            let bound = binder.bind_parsed_statement(statement)?;
+            description.is_pure_query =
+                statement.is_query() && matches!(bound, Statement::Query(_));
+            description.columns = bound.get_columns();
+        }
+    }
     let Parameters::Types(types) = binder.parameters else { unreachable!() };
     let parameter_types = types.into_iter().map(|data_type| data_type.unwrap_or(DataType::Text));
-    Ok(Description { parameter_types: parameter_types.collect(), columns })
+    Ok(Description { parameter_types: parameter_types.collect(), ..description })
 }
 
 enum Parameters<'a> {
