@@ -217,6 +217,15 @@ impl Session {
         load.add_batch(rows).await
     }
 
+    /// A key check that finds a written table freed has met a concurrent transaction.
+    pub(crate) fn convert_drop_error(&self, error: Error) -> Error {
+        let catalog = self.node.catalog.get_snapshot();
+        (self.transaction.writes.tables.range(..FIRST_PROVISIONAL_TABLE_ID))
+            .filter(|_| error.state == SqlState::UNDEFINED_TABLE)
+            .find_map(|(_, writes)| find_committed_table(&catalog, &writes.schema).err())
+            .unwrap_or(error)
+    }
+
     fn classify_commit_error(&self, error: Error, progress: &Progress) -> Error {
         let is_unknown = progress.is_in_flight
             && [SqlState::OUTCOME_UNKNOWN, SqlState::CANCELLED].contains(&error.state);
@@ -245,7 +254,7 @@ impl Session {
                 return error
                     .add_context(format_args!("cannot write to {}", table_names.join(", ")));
             }
-            (false, false) => return convert_damage_error(error),
+            (false, false) => return convert_damage_error(self.convert_drop_error(error)),
         };
         let statement = truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS);
         Error::new(

@@ -276,7 +276,8 @@ impl Session {
         // A check of keys needs no other column, and may follow other effects of its statement.
         let mut fragments = match on_conflict {
             Some(_) => self.read_committed_fragments(&[table.id]).await?,
-            None => self.pin_committed_fragments(&[table.id]).await?,
+            None => (self.pin_committed_fragments(&[table.id]).await)
+                .map_err(|error| self.convert_drop_error(error))?,
         };
         let committed = fragments.remove(&table.id).unwrap_or_default();
         self.transaction.has_upsert |=

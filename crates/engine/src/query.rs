@@ -168,8 +168,12 @@ impl Session {
         &mut self,
         tables: &[TableId],
     ) -> Result<BTreeMap<TableId, TableSnapshot>> {
-        let snapshots = self.pin_committed_fragments(tables).await?;
-        let tables = Vec::from_iter(snapshots.keys().copied());
+        let snapshots = match self.pin_committed_fragments(tables).await {
+            Err(error) if error.state != SqlState::UNDEFINED_TABLE => return Err(error),
+            result => result,
+        };
+        let tables =
+            Vec::from_iter(tables.iter().copied().filter(|&id| id < FIRST_PROVISIONAL_TABLE_ID));
         let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
         let (bound, current) = (self.get_base_catalog(), self.node.catalog.get_snapshot());
         if !tables.is_empty() && !are_definitions_current(&bound, &current, &tables, &view_names) {
@@ -177,7 +181,7 @@ impl Session {
             let message = "a table or a view changed during the statement";
             return Err(Error::new(cutwise_types::SqlState::SERIALIZATION_FAILURE, message));
         }
-        Ok(snapshots)
+        snapshots
     }
 
     /// Returns this node's fragments of those of `tables` that are committed.

@@ -81,6 +81,25 @@ async fn routed_copy_continues_only_beside_an_added_column() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn key_check_of_a_copy_conflicts_with_a_drop() {
+    for (is_last, row_count) in [(false, 1), (true, 1), (true, 100_000)] {
+        let cluster = start_cluster().await;
+        let mut session = cluster.open_session(NodeId(0));
+        session.run_sql("INSERT INTO counters VALUES (-1)").await.unwrap();
+        let commands =
+            session.parse_commands("COPY counters (id) FROM STDIN".into()).await.unwrap();
+        let outcome = session.execute_command(&commands[0], &[], is_last).await;
+        let Ok(Outcome::CopyIn(copy)) = outcome else { panic!("the COPY did not begin") };
+        cluster.run_sql(NodeId(2), "DROP TABLE counters").await.unwrap();
+        sleep(2 * SECOND).await;
+        let rows = Vec::from_iter((0..row_count).map(|id| [Value::Integer(id)]));
+        let result = session.copy_rows(&copy, Batch::from_rows(1, &rows)).await;
+        let error = session.finish_copy(result, true).await.unwrap_err();
+        assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE, "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_has_learned_of_a_drop_no_longer_reserves_the_name() {
     let cluster = start_cluster().await;
     sleep(3 * SECOND).await;
