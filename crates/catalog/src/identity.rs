@@ -40,6 +40,16 @@ pub async fn load_stored_catalog(disk: &Arc<dyn Disk>) -> Result<Option<CatalogS
     CatalogFile::new(disk.clone(), SNAPSHOT_FILE, CancellationToken::new()).read_value().await
 }
 
+/// Whether `disk` has a catalog of a release that let its unstarted nodes serve their seeded rows.
+pub async fn has_unverified_joins(disk: &Arc<dyn Disk>) -> Result<bool> {
+    let file = CatalogFile::new(disk.clone(), SNAPSHOT_FILE, CancellationToken::new());
+    let stored = file.read_versioned_value::<CatalogSnapshot>().await?;
+    // A file before format version 3 has them only as joining, but the voters' log marks them.
+    Ok(stored.is_some_and(|(version, catalog)| {
+        version < 5 && catalog.retired_nodes.iter().any(|node| catalog.may_be_unstarted(node))
+    }))
+}
+
 /// Returns the cluster identifier on `disk`, and writes nothing.
 pub async fn load_stored_cluster_id(disk: &Arc<dyn Disk>) -> Result<Option<ClusterId>> {
     let file = CatalogFile::new(disk.clone(), IDENTITY_FILE, CancellationToken::new());

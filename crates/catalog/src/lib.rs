@@ -33,7 +33,10 @@ pub use access::{AccessChange, AccessControl, Grantee, PredefinedRole};
 pub use catalog::{Catalog, CatalogConfig};
 pub use change::CatalogChange;
 pub use consensus::ReplicaConfirmation;
-pub use identity::{check_adoption, load_identity, load_stored_catalog, load_stored_cluster_id};
+pub use identity::{
+    check_adoption, has_unverified_joins, load_identity, load_stored_catalog,
+    load_stored_cluster_id,
+};
 pub use name_locks::{DroppedName, NameLocks};
 pub use placement::MAX_CANDIDATE_COUNT;
 pub use recovery_state::{Handover, RecoveryChange, RecoveryState};

@@ -26,7 +26,7 @@ pub struct RecoveryState {
     pub possible_losses: BTreeMap<NodeId, PossibleLoss>,
     /// The tables that keep diverged rows, each with the home that wrote them.
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
-    pub(crate) diverged_tables: BTreeMap<TableId, NodeId>,
+    pub diverged_tables: BTreeMap<TableId, NodeId>,
     /// The ids that lost catalog changes may have assigned.
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
     pub(crate) skipped_table_ids: Vec<Range<TableId>>,

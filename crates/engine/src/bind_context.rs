@@ -145,6 +145,10 @@ impl BindContext for SessionContext {
         nodes.extend(
             self.node.iter().map(Node::get_id).filter(|&id| self.catalog.topology.contains(id)),
         );
+        if let Some(node) = &self.node {
+            let unverified_nodes = node.join_state.unverified_nodes.lock();
+            nodes.extend(unverified_nodes.intersection(&self.catalog.unstarted_nodes).iter());
+        }
         nodes
     }
 

@@ -46,7 +46,11 @@ async fn import_copy(node: &Node, copy: DivergedCopy) -> Result<()> {
     let rows = node.store.read_diverged_copy(copy).await?;
     for (&id, snapshot) in &rows.tables {
         // Otherwise a `DROP` has removed the rows.
-        if let Some(source) = node.catalog.refresh().await?.get_table_by_id(id) {
+        let catalog = node.catalog.refresh().await?;
+        if let Some(source) = catalog.get_table_by_id(id)
+            && (!catalog.dropped_tables.contains_key(&id)
+                || catalog.list_homes(source).contains(copy.home))
+        {
             import_rows(node, copy, rows.compute_import_id(id), source, snapshot).await?;
         }
     }

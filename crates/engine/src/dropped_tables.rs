@@ -1,5 +1,6 @@
 //! Frees the fragments of dropped tables, except those that may hold writes acknowledged after the
-//! `DROP` returned. Those stay readable under a new name until a user drops that too.
+//! `DROP` returned, or that a disk may complete after a forced recovery. Those stay readable under a
+//! new name until a user drops that too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -33,6 +34,15 @@ impl Session {
     }
 }
 
+/// Lists the homes of `table` for which no lost disk may have further rows. Such a disk keeps no rows of
+/// a released fragment.
+fn list_complete_homes(catalog: &CatalogSnapshot, table: &TableSchema) -> NodeSet {
+    if catalog.recovery.diverged_tables.contains_key(&table.id) {
+        return catalog.list_homes(table);
+    }
+    catalog.list_homes(table).difference(&catalog.list_incomplete_homes())
+}
+
 /// Returns the nodes that have confirmed `version`. A fragment with rows is released only here, while
 /// no client has been told that the `DROP` succeeded. Every write in it is therefore concurrent with
 /// the `DROP` or precedes it.
@@ -44,7 +54,7 @@ async fn release_dropped_tables(node: &Node, transaction_id: u64, version: u64) 
         let confirmed_homes = report.list_confirmed_homes(&catalog);
         let mut changes = Vec::new();
         for table in catalog.list_dropped_tables(transaction_id) {
-            let homes = catalog.list_homes(table).intersection(&confirmed_homes);
+            let homes = list_complete_homes(&catalog, table).intersection(&confirmed_homes);
             if !homes.is_empty() {
                 changes.push(CatalogChange::ReleaseFragments { table_id: table.id, homes });
             }
@@ -57,7 +67,10 @@ async fn release_dropped_tables(node: &Node, transaction_id: u64, version: u64) 
             catalog = node.catalog.propose(CatalogChange::Batch(changes)).await?;
             run_catalog_barrier(node, catalog.version).await;
         }
-        if catalog.list_dropped_tables(transaction_id).is_empty() || Instant::now() >= deadline {
+        let mut tables = catalog.list_dropped_tables(transaction_id).into_iter();
+        if tables.all(|table| list_complete_homes(&catalog, table).is_empty())
+            || Instant::now() >= deadline
+        {
             return Ok(nodes);
         }
         sleep(RETRY_INTERVAL).await;
@@ -95,6 +108,14 @@ pub async fn release_dropped_names(node: Node) {
 fn describe_kept_table(catalog: &CatalogSnapshot, table: &TableSchema) -> String {
     let homes = catalog.list_homes(table);
     let names: Vec<&str> = homes.iter().map(|home| catalog.topology.get_name(home)).collect();
+    if list_complete_homes(catalog, table) != homes {
+        return format!(
+            "the fragments of {} stay in table \"{}\", because a lost disk may have further rows; \
+             drop that table after the loss has ended or was acknowledged; see `cutwise status`",
+            names.join(", "),
+            table.name
+        );
+    }
     format!(
         "nodes that may still write to the dropped table ({}) keep their rows in table \"{}\"; \
          drop that table after they have reconnected",
@@ -111,7 +132,7 @@ pub async fn inspect_dropped_fragments(node: Node) {
         let list_pending_tables = |catalog: &CatalogSnapshot| -> Vec<_> {
             let ids = catalog.dropped_tables.keys().filter(|id| !inspected_tables.contains(*id));
             ids.filter_map(|&id| catalog.get_table_by_id(id).cloned())
-                .filter(|table| catalog.list_homes(table).contains(node.get_id()))
+                .filter(|table| list_complete_homes(catalog, table).contains(node.get_id()))
                 .collect()
         };
         if snapshots.wait_for(|catalog| !list_pending_tables(catalog).is_empty()).await.is_err() {
@@ -142,4 +163,31 @@ async fn inspect_fragment(node: &Node, table: &TableSchema) -> Result<()> {
     let homes = NodeSet::single(node.get_id());
     let change = CatalogChange::ReleaseFragments { table_id: table.id, homes };
     node.catalog.propose(change).await.map(drop)
+}
+
+/// Makes this node store the tables again that it has freed for a `DROP` which a recovery discarded.
+pub async fn restore_freed_tables(node: Node) {
+    let mut snapshots = node.catalog.watch_snapshot();
+    let mut readability = node.store.watch_readable();
+    loop {
+        let version = snapshots.borrow_and_update().version;
+        node.store.wait_for_configuration(version).await;
+        if !node.store.has_freed_tables() {
+            // A recovering home may receive a freed table from a replica.
+            tokio::select! {
+                biased;
+                Ok(()) = snapshots.changed() => continue,
+                Ok(()) = readability.changed() => continue,
+                else => return,
+            }
+        }
+        let restoration = async {
+            node.store.wait_for_configuration(node.catalog.refresh().await?.version).await;
+            node.store.restore_freed_tables().await
+        };
+        if let Err(error) = restoration.await {
+            tracing::debug!(%error, "cannot restore a freed table yet");
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
 }

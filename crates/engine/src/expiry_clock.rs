@@ -118,10 +118,10 @@ pub fn list_clock_peers(node: &Node, catalog: &CatalogSnapshot) -> NodeSet {
 }
 
 /// Fails unless the `replies` of `peers` have the times of a majority of the voters.
-pub fn check_voter_majority(
+pub fn check_voter_majority<T>(
     catalog: &CatalogSnapshot,
     peers: &NodeSet,
-    replies: &[Result<i64>],
+    replies: &[Result<T>],
 ) -> Result<()> {
     let replies = peers.iter().zip(replies);
     let voter_count =

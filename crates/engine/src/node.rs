@@ -20,10 +20,13 @@ use crate::abandoned_transactions::{CommittingTransactions, resolve_abandoned_tr
 use crate::activity::{SessionRegistry, serve_activity_requests};
 use crate::catalog_barrier::serve_catalog_barriers;
 use crate::diverged_tables::import_diverged_copies;
-use crate::dropped_tables::{inspect_dropped_fragments, release_dropped_names};
+use crate::dropped_tables::{
+    inspect_dropped_fragments, release_dropped_names, restore_freed_tables,
+};
 use crate::expiry_clock::ExpiryClock;
 use crate::membership::{
-    cancel_abandoned_removals, refresh_initial_catalog, serve_membership_requests,
+    JoinState, cancel_abandoned_removals, detect_unverified_joins, refresh_initial_catalog,
+    serve_membership_requests, verify_upgraded_joins,
 };
 use crate::model_sections::maintain_model_sections;
 use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
@@ -122,6 +125,7 @@ pub struct Node {
     pub(crate) committing_transactions: CommittingTransactions,
     pub(crate) sessions: Arc<SessionRegistry>,
     pub(crate) steady_time: SteadyTime,
+    pub(crate) join_state: Arc<JoinState>,
     /// Whether a majority of the voters has confirmed the catalog since this process started.
     pub(crate) has_refreshed_catalog: Arc<AtomicBool>,
 }
@@ -135,6 +139,7 @@ impl Node {
         shutdown: CancellationToken,
     ) -> Result<Self> {
         let identity = config.resolve_identity(&disk).await?;
+        let has_unverified_joins = detect_unverified_joins(disk.clone()).await?;
         let cache_bytes = config.memory_limit_bytes / 4;
         let mut resources =
             NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
@@ -200,9 +205,15 @@ impl Node {
             admission,
             table_locks: Arc::default(),
             steady_time: SteadyTime::default(),
+            join_state: Arc::default(),
             committing_transactions: Arc::default(),
             has_refreshed_catalog: Arc::default(),
         };
+        if has_unverified_joins {
+            *node.join_state.unverified_nodes.lock() =
+                node.catalog.get_snapshot().retired_nodes.clone();
+            node.spawn_task(verify_upgraded_joins(node.clone()));
+        }
         node.spawn_task(run_replica_controller(node.clone()));
         node.spawn_task(serve_membership_requests(node.clone()));
         node.spawn_task(serve_activity_requests(node.clone()));
@@ -211,6 +222,7 @@ impl Node {
         node.spawn_task(refresh_initial_catalog(node.clone()));
         node.spawn_task(release_dropped_names(node.clone()));
         node.spawn_task(inspect_dropped_fragments(node.clone()));
+        node.spawn_task(restore_freed_tables(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));
         node.spawn_task(import_diverged_copies(node.clone()));
         node.spawn_task(serve_catalog_barriers(node.clone()));

@@ -14,8 +14,8 @@ use cutwise_types::{
     quote_identifier,
 };
 
-pub(crate) use self::steady_clock::SteadyTime;
-use self::steady_clock::{SteadyClock, read_peer_time};
+pub(crate) use self::steady_clock::{ClockState, SteadyTime};
+use self::steady_clock::{SteadyClock, read_peer_time, warn_of_late_expiry};
 use crate::expiry_clock::{ExpiryClock, MICROSECONDS_PER_MINUTE};
 use crate::{Node, Session};
 
@@ -30,11 +30,16 @@ pub async fn expire_rows_periodically(node: Node, clock: ExpiryClock) {
     tokio::time::sleep(EXPIRY_INTERVAL * (node.config.seed % 1000) as u32 / 1000).await;
     loop {
         let catalog = node.catalog.get_snapshot();
+        let has_retention = catalog.tables.values().any(|table| table.retention.is_some());
         let needs_peers = catalog.topology.contains(node.get_id())
-            && catalog.tables.values().any(|table| table.retention.is_some());
-        let peer_time = if needs_peers { read_peer_time(&node, &catalog).await } else { Ok(None) };
+            && (has_retention || steady_clock.needs_comparison(&node));
+        let peer_time =
+            if needs_peers { read_peer_time(&node, &catalog).await.map(Some) } else { Ok(None) };
         let max_time = steady_clock.read_time(&node, peer_time.clone().unwrap_or(None)).await;
         let max_time = peer_time.and(max_time);
+        if has_retention && let Ok(max_time) = max_time {
+            warn_of_late_expiry(&node, max_time);
+        }
         for table in catalog.tables.values() {
             if let Some(retention) = &table.retention
                 && catalog.list_homes(table).contains(node.get_id())

@@ -9,6 +9,7 @@ mod configuration;
 mod context;
 mod divergence;
 mod fragment;
+mod freed_tables;
 mod home;
 mod local;
 mod monitor;
@@ -35,7 +36,7 @@ pub use cutwise_disk::{Disk, FileSystemDisk};
 pub use cutwise_disk::{DiskImage, MemoryDisk};
 pub use cutwise_types::Position;
 pub use divergence::{DivergedCopy, DivergedRows, DivergenceKind};
-pub use fragment::keys::{create_duplicate_key_error, find_rows_by_key};
+pub use fragment::keys::{check_added_key, create_duplicate_key_error, find_rows_by_key};
 #[cfg(feature = "testing")]
 pub use local::loader::read_watermark;
 pub use pin::{Fence, Pin, compute_max_lease};

@@ -88,6 +88,8 @@ pub(crate) struct CandidateReport {
     pub home_synced_position: Position,
     pub condition: Condition,
     pub catalog_version: u64,
+    /// Whether the copy has freed a table that its catalog has, so that it would ignore entries.
+    pub needs_manifest: bool,
     pub has_seal: bool,
     /// The version of the current seal, if the copy was reconciled when that seal became durable.
     pub seal_version: Option<u64>,

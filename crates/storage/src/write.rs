@@ -18,6 +18,7 @@ use crate::fragment::image::count_bitmap_bytes;
 use crate::fragment::keys::check_primary_key;
 use crate::fragment::row_ids::RowIdSet;
 use crate::fragment::table::Table;
+use crate::freed_tables::check_not_freed;
 use crate::home::reader::read_latest_fragment;
 use crate::home::witness::record_confirmed_write;
 use crate::home::{check_space, check_writable, wait_for_candidate, wait_until_writable};
@@ -59,23 +60,6 @@ pub struct PendingWrite {
     position: Position,
     /// The tables that the write read or changed.
     tables: Vec<TableId>,
-}
-
-/// Fails if this node has freed `table` for a `DROP` that a recovery has discarded since. The fragment
-/// would ignore the write.
-fn check_not_freed(context: &Context, fragment: &Fragment, table: &TableSchema) -> Result<()> {
-    if !fragment.get_table(table.id).is_dropped
-        || context.get_configuration().is_table_dropped(context.node, table.id)
-    {
-        return Ok(());
-    }
-    let message = format!(
-        "node {} has applied a DROP of table \"{}\" that a recovery discarded; copy the rows of \
-         the other nodes into a new table, and drop this one",
-        context.format_names([context.node]),
-        table.name
-    );
-    Err(Error::new(SqlState::UNDEFINED_TABLE, message))
 }
 
 impl WriteGuard {
@@ -174,9 +158,9 @@ impl WriteGuard {
                 return Ok(state.get_last_position());
             }
             check_writable(&context, state)?;
-            writes
-                .values()
-                .try_for_each(|write| check_not_freed(&context, &state.fragment, &write.schema))?;
+            writes.values().try_for_each(|write| {
+                check_not_freed(&context, copy.home, &state.fragment, write.schema.id)
+            })?;
             if entry.inserts_rows() {
                 check_space(&context, state)?;
             }

@@ -1,8 +1,13 @@
 //! Lets an added node take writes once no coordinator can leave it out of a query.
 
+use std::sync::Arc;
+
 use cutwise_catalog::{CatalogChange, CatalogSnapshot, RecoveryChange};
-use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
+use cutwise_runtime::run_compute;
+use cutwise_storage::check_added_key;
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableSchema};
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::node_state::{NodeState, classify_node, describe_unreachable_nodes};
@@ -10,13 +15,59 @@ use super::send_request;
 use super::service::{JOIN_TIMEOUT, Request};
 use crate::Node;
 
+#[derive(Default)]
+pub(crate) struct JoinState {
+    /// The definition whose primary key the seeded rows of this node violate.
+    violated_table: Mutex<Option<Arc<TableSchema>>>,
+    /// The unstarted nodes that may have served their seeded rows under an earlier release.
+    pub unverified_nodes: Mutex<NodeSet>,
+}
+
 impl Node {
+    fn check_no_violated_key(&self, catalog: &CatalogSnapshot) -> Result<()> {
+        let table = self.join_state.violated_table.lock().clone();
+        let Some(table) = table.filter(|table| catalog.get_table(&table.name) == Some(table))
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "new node {} cannot join, because its seeded rows of table \"{}\" violate its primary \
+             key; remove the node with --force, add it again with an empty data directory, and \
+             load the rows with `cutwise load`",
+            self.get_name(),
+            table.name
+        );
+        Err(Error::new(SqlState::UNAVAILABLE, message))
+    }
+
+    /// Fails unless the seeded rows of this node satisfy each key, which DDL may have added without them.
+    async fn validate_seeded_keys(&self, catalog: &CatalogSnapshot) -> Result<()> {
+        self.check_no_violated_key(catalog)?;
+        for table in catalog.tables.values().filter(|table| !table.primary_key.is_empty()) {
+            let rows = self.store.get_local_snapshot(self.get_id(), table.id).ok_or_else(|| {
+                let message = format!("seeded rows of table \"{}\" are still missing", table.name);
+                Error::new(SqlState::UNAVAILABLE, message)
+            })?;
+            let schema = table.clone();
+            match run_compute(move || check_added_key(&schema, &rows.parts, 0)).await {
+                Err(Error {
+                    state: SqlState::UNIQUE_VIOLATION | SqlState::NOT_NULL_VIOLATION,
+                    ..
+                }) => *self.join_state.violated_table.lock() = Some(table.clone()),
+                result => result?,
+            }
+            self.check_no_violated_key(catalog).inspect_err(|error| tracing::error!("{error}"))?;
+        }
+        Ok(())
+    }
+
     /// Fails if `catalog` has this node as unstarted. Other nodes then omit its seeded rows, and
     /// join without its knowledge, so it serves no table.
     pub(crate) fn check_started(&self, catalog: &CatalogSnapshot) -> Result<()> {
         if !catalog.unstarted_nodes.contains(self.get_id()) {
             return Ok(());
         }
+        self.check_no_violated_key(catalog)?;
         let message = format!(
             "new node {} serves no table until it reaches its replicas and a majority of the \
              catalog voters; see `cutwise status`",
@@ -43,6 +94,9 @@ pub(crate) async fn finish_joining(
     // Queries then wait for its seeded rows, even while another node is unreachable.
     if catalog.unstarted_nodes.contains(new_node) || catalog.may_be_unstarted(new_node) {
         node.store.pin(new_node, &[], None).await?;
+        if new_node == node.get_id() && catalog.unstarted_nodes.contains(new_node) {
+            node.validate_seeded_keys(catalog).await?;
+        }
         let record =
             RecoveryChange::AddInitializedHomes(exempt_nodes.clone()).apply_to(node.get_id());
         let mut changes = vec![record, CatalogChange::MarkStarted { node: new_node }];
@@ -65,20 +119,6 @@ fn list_absent_joining_nodes(node: &Node, catalog: &CatalogSnapshot) -> NodeSet 
     let is_absent =
         |&home: &NodeId| catalog.may_be_unstarted(home) && !node.mesh.is_reachable(home);
     catalog.retired_nodes.iter().filter(is_absent).collect()
-}
-
-/// Makes queries wait for the absent nodes that have been readable although they are marked as
-/// unstarted. An earlier release let such a node serve its seeded rows.
-pub(crate) async fn mark_started_nodes(node: &Node, catalog: &CatalogSnapshot) -> Result<()> {
-    let absent_nodes = list_absent_joining_nodes(node, catalog);
-    let marked_nodes = absent_nodes.intersection(&catalog.unstarted_nodes);
-    for home in marked_nodes.difference(&catalog.recovery.lost_nodes).iter() {
-        let copies = node.store.find_surviving_copies(home, &absent_nodes, catalog.version).await?;
-        if copies.position.incarnation > 0 {
-            node.catalog.propose(CatalogChange::MarkStarted { node: home }).await?;
-        }
-    }
-    Ok(())
 }
 
 /// Makes queries leave out the nodes that an earlier release has added, and that have never run.

@@ -6,6 +6,7 @@ mod node_state;
 mod removal;
 mod running_nodes;
 mod service;
+mod upgraded_joins;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use serde::de::DeserializeOwned;
 
 use self::joining::list_coordinators;
 pub(crate) use self::joining::{
-    finish_joining, mark_started_nodes, mark_unstarted_nodes, plan_lost_joining_nodes,
+    JoinState, finish_joining, mark_unstarted_nodes, plan_lost_joining_nodes,
 };
 pub(crate) use self::node_list::refresh_initial_catalog;
 use self::node_state::{NodeState, classify_node};
@@ -28,7 +29,9 @@ use self::removal::{prepare_forced_removal, prepare_removal};
 pub(crate) use self::running_nodes::check_not_running;
 use self::service::Request;
 pub(crate) use self::service::serve_membership_requests;
+pub(crate) use self::upgraded_joins::{detect_unverified_joins, verify_upgraded_joins};
 use crate::catalog_barrier::run_catalog_barrier;
+use crate::retention::ClockState;
 use crate::{Node, ResultSet, Session, StatementResult, TransactionStatus};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -156,7 +159,7 @@ pub(crate) async fn read_wall_clock(node: &Node, peer: NodeId) -> Result<i64> {
     send_request(node, peer, Request::ReadClock, node.store.get_max_lease()).await
 }
 
-pub(crate) async fn read_steady_clock(node: &Node, peer: NodeId) -> Result<i64> {
+pub(crate) async fn read_steady_clock(node: &Node, peer: NodeId) -> Result<Option<ClockState>> {
     send_request(node, peer, Request::ReadSteadyClock, node.store.get_max_lease()).await
 }
 

@@ -33,7 +33,7 @@ pub(super) enum Request {
     ReceiveCatalog,
     /// Returns the receiver's catalog version if no node can have joined without the receiver.
     ConfirmNodeList,
-    /// Returns the time of the steady clock that limits row expiry.
+    /// Returns the state of the steady clock that limits row expiry, if it has been set.
     ReadSteadyClock,
     /// Returns whether a process of the receiver's `neighbour` answers a connection.
     ContactNeighbour { neighbour: NodeId },
@@ -113,7 +113,7 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<Bytes> {
         }
         Request::ConfirmOwnTables => encode_message(&node.confirm_own_tables()),
         Request::ConfirmNodeList => encode_message(&confirm_node_list(node)),
-        Request::ReadSteadyClock => encode_message(&Result::<i64>::Ok(node.steady_time.get_time())),
+        Request::ReadSteadyClock => encode_message(&Result::<_>::Ok(node.steady_time.get_state())),
         Request::ReadClock => encode_message(&Result::<i64>::Ok((node.config.wall_clock)())),
     })
 }

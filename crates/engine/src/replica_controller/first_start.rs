@@ -8,14 +8,13 @@ use tokio::time::sleep;
 
 use super::RETRY_INTERVAL;
 use crate::Node;
-use crate::membership::{mark_started_nodes, mark_unstarted_nodes};
+use crate::membership::mark_unstarted_nodes;
 
 /// The homes that become readable within this time share one change of the catalog.
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Records the readable and the unstarted homes while this node is the first reachable voter.
 pub(super) async fn record_initialized_homes(node: &Node) {
-    let mut has_checked_marks = false;
     loop {
         sleep(RECORD_INTERVAL).await;
         let (catalog, link_state) = (node.catalog.get_snapshot(), node.mesh.get_link_state());
@@ -25,7 +24,6 @@ pub(super) async fn record_initialized_homes(node: &Node) {
         if catalog.voters.intersection(reachable_nodes).first() != Some(node.get_id()) {
             continue;
         }
-        has_checked_marks = has_checked_marks || mark_started_nodes(node, &catalog).await.is_ok();
         if let Err(error) = mark_unstarted_nodes(node, &catalog).await {
             tracing::debug!(%error, "cannot record the unstarted nodes");
         }

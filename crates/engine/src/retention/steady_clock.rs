@@ -1,17 +1,19 @@
 //! A wall clock that does not jump ahead, as a limit for the time by which rows expire.
 //!
-//! One wrong time server can move every clock that a node can read. This clock follows the node's
-//! wall clock, but after a jump it advances with the boot-time clock, until an operator removes its
-//! file. The steady clocks of other nodes reveal a jump that occurred while this one was off.
+//! One wrong time server can move every clock that a node can read.
+//!
+//! Invariant: beyond [`MAX_STEP`], this clock advances only by time that a boot-time clock has measured,
+//! on this node or on its peers, or that an operator has confirmed by removing [`FILE_NAME`]. No clock
+//! measures a blackout, so its duration does not count. [`ClockState::advance_time`] enforces this.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_runtime::{Stopwatch, run_blocking};
-use cutwise_types::{MICROSECONDS_PER_DAY, Result, SqlState};
+use cutwise_types::{Result, SqlState};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::expiry_clock::{
@@ -19,146 +21,163 @@ use crate::expiry_clock::{
 };
 use crate::membership::read_steady_clock;
 
-/// Holds a recent time of this clock, in decimal microseconds.
+/// Holds a recent time of this clock in decimal microseconds, and the suffix of its [`Phase`].
 const FILE_NAME: &str = "expiry-time";
-/// Follows the time in the file while the wall clock is ahead. A restart then accepts no step.
-const JUMP_SUFFIX: &str = " jumped";
-const SAVE_INTERVAL: i64 = 60 * MICROSECONDS_PER_MINUTE;
+const SAVE_INTERVAL: i64 = MICROSECONDS_PER_MINUTE / 2;
 /// A larger step of the wall clock between two readings is a jump.
 const MAX_STEP: i64 = 5 * MICROSECONDS_PER_MINUTE;
-/// No clock measures how long a node was off, so this step is accepted after a restart.
-const MAX_OUTAGE: i64 = 7 * MICROSECONDS_PER_DAY;
-/// How long after a restart the wall clock may take to be set.
-const SETTING_PERIOD: Duration = Duration::from_secs(3600);
 
-/// The last accepted time of a node's [`SteadyClock`], and the time since then.
-#[derive(Clone, Default)]
-pub struct SteadyTime(Arc<Mutex<Option<(i64, Stopwatch)>>>);
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Phase {
+    /// The clock began at the wall clock's time, and has not been compared with others. It raises none.
+    New,
+    Compared,
+    /// The wall clock has been ahead since a jump that this node measured. No peer raises the clock.
+    Jumped,
+}
 
-impl SteadyTime {
-    /// Returns an implausible time before the first reading.
-    pub fn get_time(&self) -> i64 {
-        self.0.lock().map_or(0, extrapolate_time)
+impl Phase {
+    fn get_suffix(self) -> &'static str {
+        match self {
+            Self::New => " new",
+            Self::Compared => "",
+            Self::Jumped => " jumped",
+        }
     }
 }
 
-#[derive(Clone, Copy)]
-struct SavedTime {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ClockState {
     time: i64,
-    has_jumped: bool,
+    phase: Phase,
 }
 
-/// The steady clocks of a node's neighbours and of the other voters.
-#[derive(Clone, Copy)]
+/// The steady clocks of those of a node's neighbours and of the other voters that replied.
+#[derive(Clone, Copy, Default)]
 pub struct PeerTime {
-    /// The lower median of those that replied.
-    median: i64,
+    /// The lower median.
+    median: Option<i64>,
+    /// The lower median of those that are not [`Phase::New`].
+    compared_median: Option<i64>,
     /// The latest time that a majority has reached, with the node itself and the silent ones against.
     majority_time: Option<i64>,
 }
 
+impl ClockState {
+    /// `followed_wall_clock` is whether the previous reading of this process was the wall clock's time.
+    fn advance_time(&mut self, wall_time: i64, peers: Option<PeerTime>, followed_wall_clock: bool) {
+        let PeerTime { median, compared_median, majority_time } = peers.unwrap_or_default();
+        if peers.is_some() && self.phase == Phase::New {
+            // The wall clock may have been wrong in either direction at the first start.
+            let earlier_time = median.filter(|&other| other < self.time - MAX_STEP);
+            let later_time = majority_time.filter(|&other| other > wall_time + MAX_STEP);
+            self.time = earlier_time.or(later_time).unwrap_or(self.time);
+            self.phase = Phase::Compared;
+        }
+        if followed_wall_clock && wall_time - self.time > MAX_STEP && self.phase != Phase::New {
+            self.phase = Phase::Jumped;
+        }
+        if let Some(other) = compared_median.filter(|_| self.phase != Phase::Jumped) {
+            self.time = self.time.max(other.min(wall_time));
+        }
+        let is_near = |time: i64| (wall_time - time).abs() <= MAX_STEP;
+        if is_near(self.time) || wall_time < self.time && median.is_some_and(is_near) {
+            self.time = wall_time;
+        }
+        if wall_time <= self.time && self.phase == Phase::Jumped {
+            self.phase = Phase::Compared;
+        }
+    }
+}
+
+/// The last reading of a node's [`SteadyClock`], and the time since then.
+#[derive(Clone, Default)]
+pub struct SteadyTime(Arc<Mutex<Option<(ClockState, Stopwatch)>>>);
+
+impl SteadyTime {
+    /// Returns `None` before the first reading.
+    pub fn get_state(&self) -> Option<ClockState> {
+        let (state, stopwatch) = (*self.0.lock())?;
+        let elapsed_time = stopwatch.get_elapsed_time().as_micros() as i64;
+        Some(ClockState { time: state.time.saturating_add(elapsed_time), ..state })
+    }
+}
+
 #[derive(Default)]
 pub struct SteadyClock {
-    /// Whether the clock began without a file, and has not been compared with others yet.
-    is_new: bool,
-    saved: Option<SavedTime>,
-    /// The latest time that the outage before a restart explains, and the time since the restart.
-    restart_limit: Option<(i64, Stopwatch)>,
+    saved: Option<ClockState>,
+    /// Whether the last reading was the wall clock's time.
+    follows_wall_clock: bool,
     /// Whether an operator has removed the file, which overrides the steady clocks of other nodes.
     is_confirmed: bool,
 }
 
-fn extrapolate_time((time, stopwatch): (i64, Stopwatch)) -> i64 {
-    time.saturating_add(stopwatch.get_elapsed_time().as_micros() as i64)
-}
-
 impl SteadyClock {
-    /// `peer_time` is the result of [`read_peer_time`].
-    pub async fn read_time(&mut self, node: &Node, peer_time: Option<PeerTime>) -> Result<i64> {
-        let (mut time, wall_time) = (self.resume_time(node).await?, (node.config.wall_clock)());
-        if time < MIN_PLAUSIBLE_TIME {
-            return Ok(time);
-        }
-        let restart_limit = self
-            .restart_limit
-            .filter(|(_, stopwatch)| stopwatch.get_elapsed_time() < SETTING_PERIOD);
-        let median = peer_time.map(|peers| peers.median);
-        let majority_time = peer_time.and_then(|peers| peers.majority_time);
-        let is_wall_time = |other: i64| (wall_time - other).abs() <= MAX_STEP;
-        // The correction of a clock that was behind at the first start is not a jump.
-        if peer_time.is_some() && std::mem::take(&mut self.is_new) {
-            time = majority_time.filter(|&other| other > wall_time + MAX_STEP).unwrap_or(time);
-        }
-        // Other nodes may explain an outage, but never a jump that this node has measured.
-        if wall_time < time && median.is_some_and(is_wall_time)
-            || restart_limit.is_some() && majority_time.is_some_and(is_wall_time)
-        {
-            (time, self.restart_limit) = (wall_time, None);
-        } else if wall_time <= restart_limit.map_or(time, extrapolate_time).saturating_add(MAX_STEP)
-        {
-            // A clock that is not behind has been set, so a later step is a jump.
-            if wall_time >= time - MAX_STEP {
-                self.restart_limit = None;
-            }
-            time = time.max(wall_time);
-        }
-        *node.steady_time.0.lock() = Some((time, Stopwatch::start()));
-        let has_jumped = wall_time > time;
-        let is_outdated = |saved: SavedTime| {
-            (time - saved.time).abs() >= SAVE_INTERVAL || saved.has_jumped != has_jumped
-        };
-        if self.saved.is_none_or(is_outdated) {
-            self.save_time(node, SavedTime { time, has_jumped }).await;
-        }
-        let limit = time.min(median.filter(|_| !self.is_confirmed).unwrap_or(time));
-        if wall_time - limit > MAX_STEP {
-            tracing::warn!(
-                offset_minutes = (wall_time - limit) / MICROSECONDS_PER_MINUTE,
-                "the clock has jumped ahead, and rows expire as if it had not; if it is right, \
-                 remove the file {FILE_NAME} from the data directory while the node runs"
-            );
-        }
-        Ok(limit)
+    /// Whether the clock must be compared with others although no table has a retention.
+    pub fn needs_comparison(&self, node: &Node) -> bool {
+        !self.follows_wall_clock
+            || node.steady_time.get_state().is_some_and(|state| state.phase == Phase::New)
     }
 
-    /// Returns the time that the last reading or the file gives, or else that of the wall clock.
-    async fn resume_time(&mut self, node: &Node) -> Result<i64> {
+    /// `peer_time` is the result of [`read_peer_time`].
+    pub async fn read_time(&mut self, node: &Node, peer_time: Option<PeerTime>) -> Result<i64> {
+        let (mut state, wall_time) = (self.resume_time(node).await?, (node.config.wall_clock)());
+        if state.time < MIN_PLAUSIBLE_TIME {
+            return Ok(state.time);
+        }
+        state.advance_time(wall_time, peer_time, self.follows_wall_clock);
+        self.follows_wall_clock = state.time == wall_time;
+        *node.steady_time.0.lock() = Some((state, Stopwatch::start()));
+        let is_outdated = |saved: ClockState| {
+            (state.time - saved.time).abs() >= SAVE_INTERVAL || saved.phase != state.phase
+        };
+        if self.saved.is_none_or(is_outdated) {
+            self.save_time(node, state).await;
+        }
+        let median = peer_time.and_then(|peers| peers.median).filter(|_| !self.is_confirmed);
+        Ok(state.time.min(median.unwrap_or(state.time)))
+    }
+
+    /// Returns the state that the last reading or the file gives, or else the wall clock's time.
+    async fn resume_time(&mut self, node: &Node) -> Result<ClockState> {
         let stored = load_time(node).await?;
-        let anchor = *node.steady_time.0.lock();
-        Ok(match (anchor, stored) {
-            (Some(anchor), _) if stored.is_some() || self.saved.is_none() => {
-                extrapolate_time(anchor)
-            }
-            (_, Some(Some(stored))) => {
-                self.saved = Some(stored);
-                let limit = (stored.time.saturating_add(MAX_OUTAGE), Stopwatch::start());
-                self.restart_limit = (!stored.has_jumped).then_some(limit);
-                stored.time
-            }
-            _ => {
-                *self = Self {
-                    is_new: anchor.is_none(),
-                    is_confirmed: anchor.is_some(),
-                    ..Self::default()
-                };
-                (node.config.wall_clock)()
+        Ok(match (node.steady_time.get_state(), stored) {
+            (Some(state), _) if stored.is_some() || self.saved.is_none() => state,
+            (_, Some(Some(stored))) => *self.saved.insert(stored),
+            (state, _) => {
+                *self = Self { is_confirmed: state.is_some(), ..Self::default() };
+                let phase = if self.is_confirmed { Phase::Compared } else { Phase::New };
+                ClockState { time: (node.config.wall_clock)(), phase }
             }
         })
     }
 
     /// An error does not stop expiry, which may be what frees a full disk.
-    async fn save_time(&mut self, node: &Node, saved: SavedTime) {
+    async fn save_time(&mut self, node: &Node, state: ClockState) {
         let disk = node.store.get_disk();
-        let content = saved.time.to_string() + if saved.has_jumped { JUMP_SUFFIX } else { "" };
+        let content = state.time.to_string() + state.phase.get_suffix();
         match run_blocking(move || disk.replace_file(FILE_NAME, content.as_bytes())).await {
-            Ok(()) => self.saved = Some(saved),
+            Ok(()) => self.saved = Some(state),
             Err(error) => tracing::warn!(%error, "cannot save the time by which rows expire"),
         }
     }
 }
 
+/// `max_time` is the result of [`SteadyClock::read_time`].
+pub fn warn_of_late_expiry(node: &Node, max_time: i64) {
+    let offset = (node.config.wall_clock)() - max_time;
+    if offset > MAX_STEP {
+        tracing::warn!(
+            offset_minutes = offset / MICROSECONDS_PER_MINUTE,
+            "the clock has jumped ahead or all nodes were off, and rows expire later by that time; \
+             if the clock is right, remove the file {FILE_NAME} from the data directory while the \
+             node runs"
+        );
+    }
+}
+
 /// Returns `Some(None)` for a damaged file, which neither stops expiry nor confirms a jump.
-async fn load_time(node: &Node) -> Result<Option<Option<SavedTime>>> {
+async fn load_time(node: &Node) -> Result<Option<Option<ClockState>>> {
     let disk = node.store.get_disk();
     match run_blocking(move || disk.read_file(FILE_NAME)).await {
         Err(error) if error.state == SqlState::DATA_CORRUPTED => Ok(Some(None)),
@@ -166,24 +185,26 @@ async fn load_time(node: &Node) -> Result<Option<Option<SavedTime>>> {
     }
 }
 
-fn parse_time(content: &[u8]) -> Option<SavedTime> {
+fn parse_time(content: &[u8]) -> Option<ClockState> {
     let text = str::from_utf8(content).ok()?;
-    let time = text.trim_end_matches(JUMP_SUFFIX).parse().ok()?;
-    (time >= MIN_PLAUSIBLE_TIME)
-        .then_some(SavedTime { time, has_jumped: text.ends_with(JUMP_SUFFIX) })
+    [Phase::New, Phase::Compared, Phase::Jumped].into_iter().find_map(|phase| {
+        let time = text.strip_suffix(phase.get_suffix())?.parse().ok()?;
+        (time >= MIN_PLAUSIBLE_TIME).then_some(ClockState { time, phase })
+    })
 }
 
-/// Returns `None` if no other steady clock has been set. Fails unless a majority of the voters replies.
-pub async fn read_peer_time(node: &Node, catalog: &CatalogSnapshot) -> Result<Option<PeerTime>> {
+/// Fails unless a majority of the voters replies.
+pub async fn read_peer_time(node: &Node, catalog: &CatalogSnapshot) -> Result<PeerTime> {
     let peers = list_clock_peers(node, catalog);
     let replies = join_all(peers.iter().map(|peer| read_steady_clock(node, peer))).await;
     check_voter_majority(catalog, &peers, &replies)?;
     let other_replies = peers.iter().zip(replies).filter(|(peer, _)| *peer != node.get_id());
-    let mut times = Vec::from_iter(other_replies.filter_map(|(_, reply)| reply.ok()));
-    times.retain(|&time| time >= MIN_PLAUSIBLE_TIME);
-    times.sort();
-    let majority_time = times.iter().rev().nth(peers.len() / 2).copied();
-    Ok(times
-        .get(times.len().saturating_sub(1) / 2)
-        .map(|&median| PeerTime { median, majority_time }))
+    let mut states = Vec::from_iter(other_replies.filter_map(|(_, reply)| reply.ok()?));
+    states.sort_by_key(|state| state.time);
+    let find_median =
+        |states: &[ClockState]| Some(states.get(states.len().saturating_sub(1) / 2)?.time);
+    let majority_time = states.iter().rev().nth(peers.len() / 2).map(|state| state.time);
+    let median = find_median(&states);
+    states.retain(|state| state.phase != Phase::New);
+    Ok(PeerTime { median, compared_median: find_median(&states), majority_time })
 }

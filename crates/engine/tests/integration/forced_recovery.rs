@@ -596,3 +596,21 @@ async fn import_that_is_repeated_after_schema_changes_keeps_the_rows_once() {
     restart_on_images(&cluster, images).await;
     assert_eq!(summarize_tables(&cluster, "%_diverged_%").await, ["100001|300005"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn returning_disk_keeps_its_rows_of_a_table_that_was_copied_and_then_dropped() {
+    let cluster = start_grid().await;
+    lose_write(&cluster, "INSERT INTO events VALUES (5)").await;
+    let script = "7: CREATE TABLE copied AS SELECT id FROM events WHERE id = 5 => SELECT 0
+                  4: SET cutwise.scope = 'local'; TRUNCATE events => TRUNCATE TABLE
+                  7: DROP TABLE events => DROP TABLE";
+    check_script(&cluster, script).await;
+    sleep(30 * SECOND).await;
+    return_node(&cluster, FIRST).await;
+    check_script(&cluster, "7: ALTER CLUSTER ACKNOWLEDGE LOSS 's004' => ALTER CLUSTER").await;
+    sleep(30 * SECOND).await;
+    let query = "SELECT table_name FROM cutwise.tables WHERE table_name LIKE 'events%'";
+    let names = retry_statement(&cluster, READER, query).await;
+    assert_eq!(names.len(), 1, "{names:?}");
+    check_script(&cluster, &format!("7: TABLE {} => [5]", names[0])).await;
+}

@@ -20,11 +20,20 @@ const BRANCH: [(usize, usize); 2] = [(3, 6), (6, 7)];
 
 /// Adds `links` to the ring, and seeds [`NEW_NODE`] with the row `a`.
 async fn add_seeded_node(links: &[(usize, usize)]) -> TestCluster {
+    add_seeded_copies(links, &[NEW_NODE], &[[Value::Text("a".into())]]).await
+}
+
+/// Adds `links` to the ring, and seeds the copies of [`NEW_NODE`] on `holders` with `rows`.
+async fn add_seeded_copies(
+    links: &[(usize, usize)],
+    holders: &[NodeId],
+    rows: &[[Value; 1]],
+) -> TestCluster {
     let cluster = start_ring().await;
     apply_links(&cluster, &extend_ring(links), "").await.unwrap();
-    let disk: Arc<dyn Disk> = cluster.get_disk(NEW_NODE);
-    let mut seeder = FragmentSeeder::new(NEW_NODE, vec![disk]);
-    let rows = Batch::from_rows(1, &[[Value::Text("a".into())]]);
+    let disks = holders.iter().map(|&node| cluster.get_disk(node) as Arc<dyn Disk>);
+    let mut seeder = FragmentSeeder::new(NEW_NODE, disks.collect());
+    let rows = Batch::from_rows(1, rows);
     seeder.add_table(&cluster.genesis.tables["events"], [Ok(rows)]).unwrap();
     seeder.finish().unwrap();
     cluster
@@ -236,10 +245,73 @@ async fn restarted_voters_do_not_leave_out_an_absent_node_that_has_been_readable
     let status = cluster.get_node(NEW_NODE).unwrap().store.get_own_status();
     assert!(status.position.incarnation > 0);
     cluster.crash_node(NEW_NODE);
-    for index in 0..6 {
-        cluster.start_node(NodeId(index)).await.unwrap();
+    restart_as_upgraded(&cluster).await;
+    for _ in 0..3 {
+        let result = cluster.run_sql(NodeId(3), "SELECT id FROM events").await;
+        assert!(result.ok().is_none_or(|result| result.format_rows() == ["a"]));
+        sleep(10 * SECOND).await;
     }
-    sleep(20 * SECOND).await;
-    let result = cluster.run_sql(NodeId(3), "SELECT id FROM events").await;
-    assert!(result.ok().is_none_or(|result| result.format_rows() == ["a"]));
+}
+
+/// Restarts the ring as if it had read catalogs of an earlier release.
+async fn restart_as_upgraded(cluster: &TestCluster) {
+    for node in (0..6).map(NodeId) {
+        cluster.get_disk(node).replace_file("unverified-joins", b"").unwrap();
+        cluster.start_node(node).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgraded_nodes_leave_out_a_node_that_has_never_run() {
+    let cluster = add_seeded_node(&NEW_PAIR).await;
+    restart_as_upgraded(&cluster).await;
+    sleep(5 * SECOND).await;
+    check_script(&cluster, "3: SELECT id FROM events => []").await;
+    assert_eq!(cluster.get_disk(NodeId(3)).read_file("unverified-joins").unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn seeded_rows_of_a_replica_join_only_if_they_satisfy_an_added_key() {
+    let text = |text: &str| Value::Text(text.into());
+    for (second_id, expected) in [(text("a"), "[]"), (Value::Null, "[]"), (text("b"), "[a, b]")] {
+        let (links, holders) = ([(6, 7), (0, 7), (1, 7), (2, 7)], [NodeId(7)]);
+        let cluster = add_seeded_copies(&links, &holders, &[[text("a")], [second_id]]).await;
+        cluster.start_joining_node(NodeId(7)).await.unwrap();
+        sleep(15 * SECOND).await;
+        check_script(&cluster, "0: ALTER TABLE events ADD PRIMARY KEY (id) => ALTER TABLE").await;
+        cluster.start_joining_node(NEW_NODE).await.unwrap();
+        sleep(15 * SECOND).await;
+        let query = format!("0: SELECT id FROM events ORDER BY id => {expected}");
+        check_script(&cluster, &query).await;
+        if expected == "[]" {
+            check_script(&cluster, "6: TABLE events => 57P03 violate its primary key").await;
+        }
+        // A restarted voter does not start the absent node either.
+        cluster.crash_node(NEW_NODE);
+        sleep(10 * SECOND).await;
+        cluster.start_node(NodeId(0)).await.unwrap();
+        sleep(15 * SECOND).await;
+        check_script(&cluster, &query).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_modification_skips_the_seeded_rows_of_a_node_that_has_not_joined() {
+    let script = "0: DELETE FROM events WHERE cutwise_node = 's006' => 57P03
+                  0: UPDATE events SET id = 'b' WHERE cutwise_node LIKE '%6' => 57P03";
+    let own_script = "6: DELETE FROM events WHERE cutwise_node = current_node() => 57P03
+                      6: SET cutwise.scope = 'local' => SET
+                      6: TRUNCATE events => 57P03";
+    // The node is first off, then unstarted, and then joining.
+    let cluster = add_seeded_node(&NEW_PAIR).await;
+    check_script(&cluster, script).await;
+    cluster.crash_node(NodeId(3));
+    for node in [NEW_NODE, NodeId(7)] {
+        cluster.start_joining_node(node).await.unwrap();
+        sleep(10 * SECOND).await;
+        check_script(&cluster, &format!("{script}\n{own_script}")).await;
+    }
+    cluster.start_node(NodeId(3)).await.unwrap();
+    cluster.wait_until_ready().await;
+    check_script(&cluster, "0: DELETE FROM events WHERE cutwise_node = 's006' => DELETE 1").await;
 }

@@ -1,7 +1,5 @@
 //! Tables whose definitions were only on the disks of lost voters.
 
-use std::time::Duration;
-
 use cutwise_engine::TestCluster;
 use cutwise_storage::DiskImage;
 use cutwise_topology::{Topology, TopologyKind};
@@ -17,17 +15,14 @@ const FORCE: &str = "2: ALTER CLUSTER DECLARE LOST 's000' FORCE => ALTER CLUSTER
 /// Runs `script` on a clique without its last node. Afterwards only the disk of [`LOST_NODE`], which
 /// is off, has its effects.
 async fn lose_changes(node_count: u16, script: &str) -> TestCluster {
-    lose_changes_after(node_count, script, Duration::ZERO).await
+    lose_effects(node_count, async |cluster| check_script(cluster, script).await).await
 }
 
-/// Waits for `delay` before and after `script`.
-async fn lose_changes_after(node_count: u16, script: &str, delay: Duration) -> TestCluster {
+async fn lose_effects(node_count: u16, run_changes: impl AsyncFnOnce(&TestCluster)) -> TestCluster {
     let topology = Topology::generate(TopologyKind::Clique, node_count.into(), 1).unwrap();
     let cluster = start_cluster(topology).await;
     cluster.crash_node(NodeId(node_count - 1));
-    sleep(delay).await;
-    check_script(&cluster, script).await;
-    sleep(delay).await;
+    run_changes(&cluster).await;
     (0..node_count).for_each(|index| cluster.crash_node(NodeId(index)));
     for node in (1..node_count - 1).map(NodeId) {
         cluster.get_disk(node).restore_image(DiskImage::default());
@@ -46,11 +41,12 @@ async fn return_lost_node(cluster: &TestCluster) {
     sleep(60 * SECOND).await;
 }
 
-/// Returns the names and the rows of the tables that `cutwise.nodes` reports as diverged from `notes`.
-async fn read_kept_tables(cluster: &TestCluster) -> (Vec<String>, Vec<String>) {
+/// Returns the names and the rows of the tables that `cutwise.nodes` reports as diverged from `table`.
+async fn read_kept_tables(cluster: &TestCluster, table: &str) -> (Vec<String>, Vec<String>) {
     let lists = retry_statement(cluster, NodeId(2), "SELECT diverged_tables FROM cutwise.nodes");
+    let prefix = format!("{table}_diverged");
     let (mut names, mut rows) = (Vec::new(), Vec::new());
-    for name in lists.await.join(",").split(',').filter(|name| name.starts_with("notes_diverged")) {
+    for name in lists.await.join(",").split(',').filter(|name| name.starts_with(&prefix)) {
         rows.extend(retry_statement(cluster, NodeId(2), &format!("TABLE {name}")).await);
         names.push(name.to_owned());
     }
@@ -71,12 +67,12 @@ async fn returning_voter_keeps_the_rows_of_a_table_that_a_forced_recovery_discar
         cluster.start_node(LOST_NODE).await.unwrap();
         sleep(SECOND / 1000 * run_time_ms).await;
         return_lost_node(&cluster).await;
-        let (names, rows) = read_kept_tables(&cluster).await;
+        let (names, rows) = read_kept_tables(&cluster, "notes").await;
         assert_eq!(rows, ["1", "2"], "with a crash after {run_time_ms} ms");
         check_script(&cluster, "0: TABLE notes => []").await;
         retry_statement(&cluster, NodeId(2), &format!("DROP TABLE {}", names.join(", "))).await;
         return_lost_node(&cluster).await;
-        assert_eq!(read_kept_tables(&cluster).await, Default::default());
+        assert_eq!(read_kept_tables(&cluster, "notes").await, Default::default());
     }
 }
 
@@ -93,7 +89,7 @@ async fn voters_need_force_if_the_absent_and_empty_ones_are_a_majority() {
     retry_statement(&cluster, NodeId(3), "CREATE TABLE later (id TEXT) WITH (nodes = 's000')")
         .await;
     return_lost_node(&cluster).await;
-    assert_eq!(read_kept_tables(&cluster).await.1, ["1"]);
+    assert_eq!(read_kept_tables(&cluster, "notes").await.1, ["1"]);
     check_script(&cluster, "0: TABLE later => []").await;
 }
 
@@ -120,26 +116,43 @@ async fn known_bug_forced_recovery_discards_a_view_that_only_a_lost_voter_knows(
     check_script(&cluster, "0: TABLE event_ids => [1]").await;
 }
 
-/// Returns a cluster that has `events` again, although [`LOST_NODE`] has freed its fragment.
-async fn discard_drop() -> TestCluster {
-    let script = "0: DROP TABLE events => DROP TABLE";
-    let cluster = lose_changes_after(3, script, 30 * SECOND).await;
-    check_script(&cluster, FORCE).await;
-    return_lost_node(&cluster).await;
-    cluster
-}
-
 #[tokio::test(start_paused = true)]
-async fn node_acknowledges_no_write_to_a_table_whose_drop_was_discarded() {
-    let script = "0: INSERT INTO events VALUES (3) => 42P01 that a recovery discarded";
-    check_script(&discard_drop().await, script).await;
-}
+async fn copies_that_applied_a_discarded_drop_store_the_table_again() {
+    // After the delay, the home's log has advanced, and its replicas catch up from a manifest.
+    for (delay, expected) in [(0, ("1", "")), (30, ("", "1,1"))] {
+        let drop_table = async |cluster: &TestCluster| {
+            sleep(delay * SECOND).await;
+            check_script(cluster, "0: DROP TABLE events => DROP TABLE").await;
+            sleep(30 * SECOND).await;
+            let store = cluster.get_node(LOST_NODE).unwrap().store;
+            let rows = store.get_local_snapshot(LOST_NODE, cluster.genesis.tables["events"].id);
+            assert_eq!(rows.unwrap().count_live_rows(), 0);
+        };
+        let cluster = lose_effects(3, drop_table).await;
+        check_script(&cluster, FORCE).await;
+        let query = "SELECT id FROM events WHERE cutwise_node = 's000'";
+        assert_eq!(retry_statement(&cluster, NodeId(2), query).await, ["1"]);
+        return_lost_node(&cluster).await;
+        let rows = cluster.run_sql(LOST_NODE, query).await.unwrap().format_rows();
+        let diverged_rows = read_kept_tables(&cluster, "events").await.1;
+        assert_eq!((&*rows.join(","), &*diverged_rows.join(",")), expected);
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "was dropped")]
-async fn known_bug_fragment_of_a_table_whose_drop_was_discarded_stays_refused() {
-    let script = "0: SELECT count(*) >= 0 FROM events WHERE cutwise_node = 's000' => [t]";
-    check_script(&discard_drop().await, script).await;
+        // Each home then restores its rows from the other one.
+        cluster.crash_node(NodeId(1));
+        sleep(30 * SECOND).await;
+        let script = "0: INSERT INTO events VALUES (7) => INSERT 0 1
+                      2: INSERT INTO events VALUES (8) => INSERT 0 1";
+        check_script(&cluster, script).await;
+        cluster.start_node(NodeId(1)).await.unwrap();
+        for node in [NodeId(2), LOST_NODE] {
+            cluster.crash_node(node);
+            cluster.get_disk(node).restore_image(DiskImage::default());
+            cluster.start_node(node).await.unwrap();
+            sleep(60 * SECOND).await;
+            let script = "1: SELECT id FROM events WHERE id > 6 ORDER BY id => [7, 8]";
+            check_script(&cluster, script).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -226,17 +226,47 @@ async fn rows_expire_on_time_after_a_long_outage_of_their_home() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "SELECT id FROM events => [1]")]
-async fn known_bug_small_jump_of_all_clocks_during_a_blackout_expires_rows_early() {
-    let cluster = start_triangle(SCHEMA).await;
-    let insert = "INSERT INTO events VALUES (1, now() - INTERVAL '89 days')";
-    cluster.run_sql(NodeId(1), insert).await.unwrap();
-    for node in (0..3).map(NodeId) {
-        cluster.shift_wall_clock(node, 2 * MICROSECONDS_PER_DAY);
-        cluster.start_node(node).await.unwrap();
+async fn restarts_of_all_nodes_confirm_no_jump_until_an_operator_does() {
+    for is_blackout in [false, true] {
+        let cluster = start_triangle(SCHEMA).await;
+        insert_row_and_shift_clocks(&cluster, [2; 3]).await;
+        if is_blackout {
+            (0..3).for_each(|index| cluster.crash_node(NodeId(index)));
+        }
+        for node in (0..3).map(NodeId) {
+            cluster.start_node(node).await.unwrap();
+            sleep(Duration::from_secs(2)).await;
+        }
+        sleep(3 * EXPIRY_TIME).await;
+        check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+        for node in (0..3).map(NodeId) {
+            cluster.get_disk(node).remove_file("expiry-time").unwrap();
+        }
+        sleep(EXPIRY_TIME).await;
+        check_script(&cluster, "1: SELECT id FROM events => []").await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outages_in_turn_and_a_short_blackout_do_not_delay_expiry() {
+    let topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
+    let schema = "CREATE TABLE events (id INTEGER, seen_at TIMESTAMPTZ)";
+    let cluster = TestCluster::start(topology, schema, 1).await.unwrap();
+    for (nodes, minute_count) in [(0..1, 10), (1..2, 10), (0..2, 3)] {
+        sleep(3 * EXPIRY_TIME).await;
+        nodes.clone().for_each(|index| cluster.crash_node(NodeId(index)));
+        sleep(Duration::from_secs(60 * minute_count)).await;
+        for node in nodes.map(NodeId) {
+            cluster.start_node(node).await.unwrap();
+        }
+    }
+    cluster.wait_until_ready().await;
+    let script = "
+        0: ALTER TABLE events SET (retention = '1 day', retention_column = 'seen_at') => ALTER TABLE
+        1: INSERT INTO events VALUES (1, now() - INTERVAL '1 day') => INSERT 0 1";
+    check_script(&cluster, script).await;
     sleep(2 * EXPIRY_TIME).await;
-    check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+    check_script(&cluster, "1: SELECT id FROM events => []").await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -107,6 +107,10 @@ impl Binder<'_> {
         let table = self.find_table(clauses.name)?;
         self.check_table_privilege(&table, clauses.command)?;
         let (mut scan, mut scope) = self.build_scan(&table);
+        // Queries omit the seeded rows of these nodes until they join, but a change must not skip them.
+        if table.pinned_nodes.is_none() && !self.context.is_local_scope() {
+            scan.homes = scan.homes.union(&self.context.list_unstarted_nodes());
+        }
         let old_row = Vec::from_iter(scan.get_fields().into_iter().take(table.columns.len()));
         let home_column = ColumnSet::from([scan.columns[table.columns.len()].1.id]);
         let row_id = self.factory.columns.allocate_field(DataType::BigInt);

@@ -18,7 +18,7 @@ pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Result<Plan> {
     else {
         return Ok(plan);
     };
-    let may_have_unknown_homes = scan.homes == context.get_nodes();
+    let may_have_unknown_homes = context.get_nodes().is_subset(&scan.homes);
     if may_have_unknown_homes {
         check_node_names(predicate, field, context)?;
     }

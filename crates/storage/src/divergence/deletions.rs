@@ -4,17 +4,15 @@
 
 use cutwise_runtime::run_compute;
 use cutwise_transport::Class;
-use cutwise_types::{NodeId, NodeSet, Position, Result};
+use cutwise_types::{NodeId, NodeSet, Result};
 
 use crate::context::{Context, create_refusal};
 use crate::fragment::Fragment;
 use crate::local::LocalCopy;
 use crate::local::fetcher::{create_row_request, download_part};
+use crate::local::state::UNKNOWN_POSITION;
 use crate::replica::request_transfer;
 use crate::survey::describe_copies;
-
-/// No copy has had this position, so a transfer from it has a manifest.
-const UNKNOWN_POSITION: Position = Position { incarnation: 0, sequence: u64::MAX, checksum: 0 };
 
 /// `abandoned` has the live row ids and the lineage that `copy` had before it was overwritten.
 pub(super) async fn fetch_deleted_rows(

@@ -1,5 +1,6 @@
 //! The serializable form of a fragment, for checkpoints and for catching up another copy.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cutwise_segment::{Part, PartRows, SegmentId};
@@ -85,6 +86,10 @@ impl FragmentImage {
     pub fn list_segment_ids(&self) -> impl Iterator<Item = SegmentId> {
         let parts = self.tables.iter().flat_map(|(_, table)| &table.parts);
         parts.filter_map(|part| part.rows.get_segment_id())
+    }
+
+    pub fn list_dropped_tables(&self) -> BTreeSet<TableId> {
+        self.tables.iter().filter(|(_, table)| table.is_dropped).map(|(id, _)| *id).collect()
     }
 
     /// Keeps only the rows of the segments `ids`.

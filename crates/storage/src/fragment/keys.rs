@@ -185,6 +185,18 @@ pub(crate) fn check_primary_key(
     })
 }
 
+/// As [`check_primary_key`], for rows that were written without the key and may have NULLs in it.
+pub fn check_added_key(schema: &TableSchema, parts: &[Part], first_new_index: usize) -> Result<()> {
+    for part in &parts[first_new_index..] {
+        let keys = part.read_live(&schema.primary_key, 0..part.row_count())?;
+        if keys.columns.iter().any(|column| column.count_nulls() > 0) {
+            let message = format!("the primary key of table \"{}\" has a NULL", schema.name);
+            return Err(Error::new(SqlState::NOT_NULL_VIOLATION, message));
+        }
+    }
+    check_primary_key(schema, parts, first_new_index)
+}
+
 pub fn create_duplicate_key_error(schema: &TableSchema, keys: &Batch, row: usize) -> Error {
     let columns = schema.primary_key.iter().map(|&index| &schema.columns[index]);
     let (names, values): (Vec<&str>, Vec<String>) = columns

@@ -3,7 +3,7 @@
 //! A home that continues after a loss forks its log. A later position therefore does not prove that
 //! a copy has seen the rows of an earlier one, but its lineage does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cutwise_transport::IncarnationId;
@@ -55,6 +55,15 @@ impl Lineage {
             own.last_sequence >= last.last_sequence
                 && !self.has_conflict(last.number << ROW_COUNTER_BITS, last.id)
         })
+    }
+
+    /// Returns this history as if it had assigned no row id in `tables`.
+    pub fn omit_tables(&self, tables: &BTreeSet<TableId>) -> Self {
+        let mut lineage = self.clone();
+        for incarnation in &mut lineage.incarnations {
+            incarnation.row_counts.retain(|id, _| !tables.contains(id));
+        }
+        lineage
     }
 
     pub fn get_last_incarnation(&self) -> Option<IncarnationId> {

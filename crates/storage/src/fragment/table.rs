@@ -59,8 +59,8 @@ pub(crate) fn count_stored_bytes(part: &Part) -> usize {
 }
 
 impl Table {
-    pub fn create_tombstone() -> Self {
-        Self { is_dropped: true, ..Self::default() }
+    pub fn create_tombstone(&self) -> Self {
+        Self { is_dropped: true, next_row_id: self.next_row_id, ..Self::default() }
     }
 
     /// Checks the invariants of a deserialized table.

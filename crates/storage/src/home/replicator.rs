@@ -23,7 +23,7 @@ use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
 use crate::divergence::request_lineage;
 use crate::local::LocalCopy;
 use crate::local::id_sets::{SetKey, request_set_download};
-use crate::local::state::CopyState;
+use crate::local::state::{CopyState, UNKNOWN_POSITION};
 use crate::monitor::Readiness;
 use crate::protocol::{AppendReply, AppendRequest, CandidateReport, Request, SessionId};
 
@@ -45,6 +45,7 @@ struct Session {
     id: SessionId,
     /// The last entry that the candidate has.
     position: Position,
+    needs_manifest: bool,
     staged_ids: BTreeSet<SegmentId>,
     reply_time: Instant,
     /// The entries up to this one need no ping.
@@ -118,6 +119,7 @@ impl Replicator<'_> {
         Ok(Session {
             id,
             position: report.position,
+            needs_manifest: report.needs_manifest,
             staged_ids: BTreeSet::new(),
             reply_time: Instant::now(),
             ping_position: Position::default(),
@@ -237,11 +239,12 @@ impl Replicator<'_> {
     }
 
     async fn append_entries(&mut self, session: &mut Session) -> Result<()> {
+        let position = if session.needs_manifest { UNKNOWN_POSITION } else { session.position };
         let start = self.copy.update_state(|state| {
             // A bulk load may have been appended since the step was planned.
             let is_staged = session.find_unstaged_segment(state).is_none();
             (is_staged && !self.is_leaving())
-                .then(|| state.handle_append_start(self.node, session.position))
+                .then(|| state.handle_append_start(self.node, position))
         });
         let Some((transfer, last_position)) = start else { return Ok(()) };
         self.has_sent_entries = true;
@@ -263,7 +266,7 @@ impl Replicator<'_> {
             .call_peer(self.node, self.copy.home, request, Class::Write, timeout)
             .await?;
         self.backoff.reset_delay();
-        session.position = last_position;
+        (session.position, session.needs_manifest) = (last_position, false);
         session.reply_time = Instant::now();
         session.staged_ids.clear();
         self.copy.update_state(|state| state.handle_append_reply(self.node, last_position, reply));

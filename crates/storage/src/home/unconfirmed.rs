@@ -13,7 +13,7 @@ use super::state::HomePhase;
 use crate::Store;
 use crate::divergence::save_diverged_rows;
 use crate::fragment::Fragment;
-use crate::fragment::keys::check_primary_key;
+use crate::fragment::keys::check_added_key;
 use crate::local::state::CopyState;
 
 impl Store {
@@ -93,12 +93,6 @@ impl LogSuffix {
         if schema.primary_key.is_empty() || first_index == parts.len() {
             return true;
         }
-        let has_no_null = parts[first_index..].iter().all(|part| {
-            let keys = part.read_live(&schema.primary_key, 0..part.row_count());
-            keys.is_ok_and(|keys| keys.columns.iter().all(|column| column.count_nulls() == 0))
-        });
-        has_no_null
-            && table.missing.is_empty()
-            && check_primary_key(schema, &parts, first_index).is_ok()
+        table.missing.is_empty() && check_added_key(schema, &parts, first_index).is_ok()
     }
 }

@@ -56,8 +56,7 @@ pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
     loop {
         match copy.wait_until(|state| planner.poll_work(&context, copy.home, state)).await {
             Work::Reclaim(table) => copy.update_state(|state| {
-                *state.fragment.get_table_mut(table) = Table::create_tombstone();
-                state.log.request_checkpoint();
+                state.replace_table(table, state.fragment.get_table(table).create_tombstone())
             }),
             Work::Merge(kind, table, parts) => {
                 let start_time = Instant::now();

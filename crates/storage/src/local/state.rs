@@ -17,9 +17,13 @@ use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
 use crate::fragment::image::FragmentImage;
 use crate::fragment::lineage::Lineage;
+use crate::fragment::table::Table;
 use crate::home::state::HomeState;
 use crate::replica::state::ReplicaState;
 
+/// No copy has had this position, so a transfer from it has a manifest.
+pub(crate) const UNKNOWN_POSITION: Position =
+    Position { incarnation: 0, sequence: u64::MAX, checksum: 0 };
 /// A copy that lags by more catches up from a manifest.
 const MAX_HISTORY_BYTES: usize = 128 << 10;
 const MAX_HISTORY_LENGTH: usize = 1024;
@@ -73,8 +77,10 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     /// Returns the history that replaces the receiver's, if the transfer does not extend that.
-    pub fn get_lineage(&self) -> Option<&Lineage> {
-        self.manifest.as_ref().map(|(_, lineage)| &**lineage)
+    /// It has no row of a table that the sender has freed, because a recovery may have discarded the `DROP`.
+    pub fn get_lineage(&self) -> Option<Lineage> {
+        let (image, lineage) = self.manifest.as_ref()?;
+        Some(lineage.omit_tables(&image.list_dropped_tables()))
     }
 
     /// Returns the fragment of the manifest, with every row missing.
@@ -235,6 +241,13 @@ impl CopyState {
         self.latest.set(None);
     }
 
+    /// Changes this copy alone, outside the log.
+    pub fn replace_table(&mut self, id: TableId, table: Table) {
+        self.fragment.tables.insert(id, Arc::new(table));
+        self.latest.set(None);
+        self.log.request_checkpoint();
+    }
+
     pub fn create_transfer(&self, receiver_position: Position) -> Transfer {
         match self.list_entries_after(receiver_position) {
             Some(entries) => Transfer {
@@ -303,7 +316,7 @@ impl CopyState {
             .fold(fragment.position, |position, entry| entry.compute_position(position));
         // A copy that is ahead of its home belongs to an abandoned history, whose incarnations
         // and row ids may have been used again.
-        if self.fragment.position < final_position {
+        if self.fragment.position <= final_position {
             fragment.reuse_rows(&self.fragment);
         }
         Ok(fragment)

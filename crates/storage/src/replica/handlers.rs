@@ -11,6 +11,7 @@ use super::pull_entries;
 use crate::Position;
 use crate::context::{Context, create_refusal};
 use crate::divergence::save_diverged_rows;
+use crate::freed_tables::list_freed_tables;
 use crate::local::LocalCopy;
 use crate::local::fences::{FenceId, Fences};
 use crate::local::fetcher::{download_segment, prepare_tables};
@@ -64,12 +65,16 @@ pub(crate) async fn append_entries(
     copy: &LocalCopy,
     request: AppendRequest,
 ) -> Result<AppendReply> {
-    if let Some(lineage) = request.transfer.get_lineage() {
+    let lineage = request.transfer.get_lineage();
+    if let Some(lineage) = &lineage {
         copy.read_state().check_session(&request)?;
         save_diverged_rows(context, copy, request.previous, lineage).await?;
     }
     let position = copy.update_state(|state| {
         check_accepting(context, copy.home, state)?;
+        if lineage.is_none() && !list_freed_tables(context, copy.home, &state.fragment).is_empty() {
+            return Err(create_refusal("the copy has freed a table that the catalog has"));
+        }
         state.handle_append(request).map(|()| state.fragment.position)
     })?;
     copy.wait_for_sync().await?;
@@ -183,6 +188,7 @@ fn create_report(
         home_synced_position: state.get_replica().home_synced_position,
         condition: state.log.condition,
         catalog_version: configuration.version,
+        needs_manifest: !list_freed_tables(context, copy.home, &state.fragment).is_empty(),
         has_seal: seal.is_some(),
         seal_version: seal
             .and_then(|seal| seal.version)

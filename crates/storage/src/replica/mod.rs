@@ -59,7 +59,7 @@ pub(crate) async fn pull_entries(
         if let Some(lineage) = transfer.get_lineage()
             && copy.read_state().get_last_position() == position
         {
-            save_diverged_rows(context, copy, position, lineage).await?;
+            save_diverged_rows(context, copy, position, &lineage).await?;
         }
         copy.update_state(|state| {
             if state.get_last_position() != position {
