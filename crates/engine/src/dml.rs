@@ -46,7 +46,9 @@ impl Session {
                 let on_conflict = on_conflict.map(|clause| clause.with_home(&self.node.get_name()));
                 rows = self.insert_rows(&table, rows, on_conflict).await?;
             }
-            Some(home) if is_bulk => self.forward_rows(home, table.id, &rows).await?,
+            Some(home) if is_bulk => {
+                self.forward_rows(home, table.id, &rows, !self.is_whole_transaction).await?
+            }
             Some(home) => {
                 let rows = encode_rows(rows).await;
                 let operation = Operation::Insert { table: table.id, rows, on_conflict, returning };
@@ -122,7 +124,7 @@ impl Session {
             };
             match home {
                 Some(home) if self.select_home(&copy.table, home)? => {
-                    self.forward_rows(home, copy.table.id, &rows).await
+                    self.forward_rows(home, copy.table.id, &rows, false).await
                 }
                 Some(_) => self.buffer_copied_rows(&copy.table, rows).await,
                 None => Ok(()),

@@ -102,6 +102,7 @@ impl Session {
         home: NodeId,
         table: TableId,
         rows: &Batch,
+        stays_readable: bool,
     ) -> Result<()> {
         let row_bytes = rows.estimate_bytes().div_ceil(rows.row_count.max(1)).max(1);
         let (mut start, mut compression_ratio) = (0, 2);
@@ -112,7 +113,8 @@ impl Session {
             let rows = encode_rows(chunk).await;
             compression_ratio =
                 (row_count * row_bytes / rows.len()).clamp(1, MAX_COMPRESSION_RATIO);
-            self.forward_operation(home, Operation::Copy { table, rows }, false).await?;
+            self.forward_operation(home, Operation::Copy { table, rows, stays_readable }, false)
+                .await?;
         }
         Ok(())
     }

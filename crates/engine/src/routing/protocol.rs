@@ -74,6 +74,8 @@ pub enum Operation {
     Copy {
         table: TableId,
         rows: Vec<u8>,
+        /// Whether later statements must be able to read the rows, which excludes a bulk load.
+        stays_readable: bool,
     },
     Modify {
         table: TableId,

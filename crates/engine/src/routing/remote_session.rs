@@ -60,14 +60,17 @@ impl Session {
             Operation::Commit => {
                 return self.finish_pipeline().await.map(|()| StepOutput::default());
             }
-            Operation::Copy { table, rows } => {
+            Operation::Copy { table, rows, stays_readable } => {
                 self.start_statement_timer()?;
                 self.is_whole_transaction = !step.is_in_block;
                 let (table, mut rows) = (get_table(table)?, decode_rows(rows).await?);
                 // Columns may have been added since the `COPY` began.
                 let build_nulls = || Arc::new(Column::repeat(&Value::Null, rows.row_count));
                 rows.columns.resize_with(table.columns.len(), build_nulls);
-                self.buffer_copied_rows(&table, rows).await?;
+                match stays_readable {
+                    true => drop(self.insert_rows(&table, rows, None).await?),
+                    false => self.buffer_copied_rows(&table, rows).await?,
+                }
                 return Ok(StepOutput::default());
             }
             Operation::Insert { table, rows, on_conflict, returning } => {

@@ -144,11 +144,13 @@ async fn result_above_the_message_limit_is_refused_before_the_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "in the transaction that bulk-loads it")]
-async fn known_bug_large_routed_insert_cannot_be_read_in_its_block() {
+async fn large_routed_insert_can_be_read_in_its_block() {
     crate::harness::check_on_new_cluster(
         "0: BEGIN; INSERT INTO regions (cutwise_node, name) SELECT 's001', repeat('x', 1000) || n FROM generate_series(1, 20000) AS n => INSERT 0 20000
-         0: SELECT count(*) FROM regions => [20000]",
+         0: SELECT count(*) FROM regions => [20000]
+         2: SELECT count(*) FROM regions => [0]
+         0: DELETE FROM regions WHERE cutwise_node = 's001' AND name LIKE '%x7'; COMMIT => COMMIT
+         2: SELECT count(*) FROM regions => [19999]",
     )
     .await;
 }
