@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cutwise_segment::SegmentId;
+use cutwise_types::TableId;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
@@ -65,6 +66,8 @@ pub(crate) enum Request {
     RecordWatermark(Position),
     /// From a candidate. Succeeds if the home grants a read lease.
     RenewReadLease { catalog_version: u64 },
+    /// Returns the ranges of row ids that the parts of a table span, also if the receiver has no copy.
+    ListStoredIds(TableId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

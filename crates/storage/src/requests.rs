@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use crate::Store;
 use crate::context::create_refusal;
 use crate::divergence::describe_lineage;
+use crate::home::lost_rows::list_stored_ids;
 use crate::local::fetcher::{read_rows, read_segment_chunk};
 use crate::local::id_sets::poll_set_download;
 use crate::protocol::Request;
@@ -50,6 +51,10 @@ impl Store {
                 home,
                 self.find_copy(home).ok().as_deref(),
             ));
+        }
+        if let Request::ListStoredIds(table) = request {
+            let row_ids = self.find_copy(home).ok().map(|copy| list_stored_ids(&copy, table));
+            return encode_reply(row_ids.transpose()?.unwrap_or_default());
         }
         let (is_from_home, is_to_home) =
             (source == home && source != context.node, context.node == home);

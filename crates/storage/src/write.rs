@@ -205,7 +205,7 @@ impl WriteGuard {
 }
 
 /// Never waits for a replica while holding the lock, so that the timeouts of writers overlap.
-async fn lock_when_writable(
+pub(crate) async fn lock_when_writable(
     context: &Context,
     copy: &LocalCopy,
     write_lock: Arc<Mutex<()>>,

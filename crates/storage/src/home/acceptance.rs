@@ -5,7 +5,6 @@ use std::time::Duration;
 use cutwise_disk::Disk;
 use cutwise_runtime::run_blocking;
 use cutwise_types::Result;
-use tokio::time::sleep;
 
 use crate::context::Context;
 use crate::local::log_format::Integrity;
@@ -13,7 +12,7 @@ use crate::local::state::CopyState;
 
 /// An operator creates this file in the home's data directory.
 pub(super) const ACCEPTANCE_FILE: &str = "accept-data-loss";
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Removes the file and returns whether it existed.
 pub(super) async fn take_acceptance_file(context: &Context) -> Result<bool> {
@@ -30,16 +29,8 @@ pub(crate) fn discard_stale_acceptance(disk: &dyn Disk, state: &CopyState) {
     }
 }
 
-/// Keeps removing the file while the home has no loss to accept.
-pub(super) async fn discard_unused_acceptances(context: &Context) {
-    loop {
-        sleep(POLL_INTERVAL).await;
-        log_unused_file(take_acceptance_file(context).await);
-    }
-}
-
 /// A file that cannot be removed accepts nothing, so an error in `removal` needs no report.
-fn log_unused_file(removal: Result<bool>) {
+pub(super) fn log_unused_file(removal: Result<bool>) {
     if removal == Ok(true) {
         tracing::warn!(
             "removed the file {ACCEPTANCE_FILE}, because this node has reported no loss"

@@ -2,6 +2,7 @@
 
 pub(crate) mod acceptance;
 pub(crate) mod loss;
+pub(crate) mod lost_rows;
 pub(crate) mod reader;
 mod recovery;
 mod replicator;
@@ -57,7 +58,7 @@ pub(crate) async fn run_home(
     }
 }
 
-async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Mutex<()>) {
+async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Arc<Mutex<()>>) {
     let (candidates, min_incarnation) = recovery::reconcile_with_candidates(context, copy).await;
     // The first transfer reconciles a candidate, so it must hold every entry sent in earlier runs.
     // The sync of an abandoned tail must not count for the entries that reuse its sequence numbers.
@@ -80,7 +81,7 @@ async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Mutex
         run_replicators(context, copy),
         follow_candidate_list(context, copy, write_lock),
         witness::report_watermarks(context, copy),
-        acceptance::discard_unused_acceptances(context),
+        lost_rows::watch_lost_rows(context, copy, write_lock),
     );
 }
 

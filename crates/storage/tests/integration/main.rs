@@ -5,6 +5,7 @@ mod cluster;
 mod data_loss;
 mod full_disks;
 mod key_indexes;
+mod lost_rows;
 mod membership;
 mod pins;
 mod recovery;
