@@ -1,5 +1,5 @@
-//! The rows of `COPY TO`. An export of this node's own fragment is read one segment at a time, so
-//! it may be larger than memory.
+//! The rows of `COPY TO`. An export of this node's own fragment is read in slices, so it may be
+//! larger than memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,11 +7,12 @@ use std::sync::Arc;
 use cutwise_algebra::{Plan, Scan};
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
-use cutwise_segment::TableSnapshot;
+use cutwise_segment::{BLOCK_ROW_COUNT, Part, TableSnapshot};
 use cutwise_sql::{CopyOptions, OutputColumn, Query};
 use cutwise_types::{Batch, NodeSet, Result, TableId, TimeZone};
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use roaring::RoaringBitmap;
 
 use crate::Session;
 use crate::query::CancelOnDrop;
@@ -19,6 +20,8 @@ use crate::result::check_local_times;
 
 /// An export can be interrupted between two batches.
 const MAX_BATCH_ROW_COUNT: usize = 4096;
+/// A decoded segment can take 128 MiB.
+const SLICES_PER_PART: usize = 8;
 
 pub struct CopyOut {
     pub columns: Vec<OutputColumn>,
@@ -75,7 +78,8 @@ impl Session {
         let committed = self.read_committed_fragments(&[table]).await?;
         self.record_local_reads(&committed);
         let context = self.build_local_context(&[table], &committed)?;
-        let parts = stream::iter(context.tables[&table].parts.clone());
+        let parts =
+            stream::iter(context.tables[&table].parts.clone().into_iter().flat_map(split_part));
         let cancellation = CancelOnDrop(context.is_cancelled.clone());
         let evaluate_part = move |part| {
             let _owned_by_the_stream = &cancellation;
@@ -85,6 +89,16 @@ impl Session {
         };
         Ok(parts.then(evaluate_part).boxed())
     }
+}
+
+fn split_part(part: Part) -> impl Iterator<Item = Part> {
+    let row_count = part.row_count();
+    let step = row_count.div_ceil(SLICES_PER_PART).max(1).next_multiple_of(BLOCK_ROW_COUNT);
+    (0..row_count).step_by(step).filter_map(move |start| {
+        let mut offsets = RoaringBitmap::new();
+        offsets.insert_range(start as u32..row_count.min(start + step) as u32);
+        part.select_live_rows(&offsets)
+    })
 }
 
 /// Returns the scan of a plan that treats each row independently.

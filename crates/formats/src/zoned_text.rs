@@ -9,6 +9,10 @@ use crate::text_value::has_month_name;
 
 /// A `TIMESTAMP` with a zone is converted to UTC, as it is in a Parquet file.
 pub fn parse_zoned_text(text: &str, data_type: &DataType) -> Result<Value> {
+    if ends_with_time_range(text) {
+        let message = format!("\"{text}\" is a range of times: keep only its start or its end");
+        return Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message));
+    }
     let normalized = remove_offset_prefix(text)?;
     match data_type {
         DataType::Timestamp => parse_value(&normalized, &DataType::TimestampTz),
@@ -18,6 +22,17 @@ pub fn parse_zoned_text(text: &str, data_type: &DataType) -> Result<Value> {
         }
         _ => parse_value(&normalized, data_type),
     }
+}
+
+/// Whether `text` ends as `00:00-00:15` does, with a time that is the offset of no western zone.
+fn ends_with_time_range(text: &str) -> bool {
+    let parse_end = || {
+        let (start, end) = text.rsplit_once('-')?;
+        let (hours, minutes) = end.trim().split_once(':')?;
+        let time = (hours.parse::<u8>().ok()?, minutes.parse::<u8>().ok()?);
+        (start.matches(':').count() == 1).then_some(time)
+    };
+    parse_end().is_some_and(|time| !matches!(time, (0..=12, 0) | (2..=9, 30)))
 }
 
 fn has_nonzero_offset(time: &str) -> bool {

@@ -3,7 +3,7 @@
 //! A backup is one Zstandard frame with a checksum. It holds a line of JSON that describes the
 //! fragment, followed by the rows as binary `COPY` data.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -119,6 +119,11 @@ async fn write_backup(
     mut columns: Vec<ColumnSchema>,
     path: &Path,
 ) -> Result<()> {
+    let path = &fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
+    ensure!(
+        path.symlink_metadata().ok().is_none_or(|metadata| metadata.is_file()),
+        "it exists, but is not a regular file"
+    );
     let mut encoder =
         zstd::Encoder::new(create_file_beside(path)?, zstd::DEFAULT_COMPRESSION_LEVEL)?;
     encoder.include_checksum(true)?;

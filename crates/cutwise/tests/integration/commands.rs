@@ -155,6 +155,24 @@ fn restore_replaces_a_fragment_with_its_backup() {
 }
 
 #[test]
+fn backup_follows_a_link_and_replaces_only_a_regular_file() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let save_backup = |name| {
+        workspace.run_cutwise(&["backup", "--dsn", &cluster.nodes[0].dsn, "--table=readings", name])
+    };
+    workspace.write_file("target", "old");
+    for (link, target) in [("link", "target"), ("dangling", "absent")] {
+        std::os::unix::fs::symlink(target, workspace.get_path(link)).unwrap();
+    }
+    save_backup("link").unwrap();
+    assert_ne!(fs::read(workspace.get_path("target")).unwrap(), b"old");
+    assert_failure(save_backup("dangling"), "not a regular file");
+    let _socket = std::os::unix::net::UnixListener::bind(workspace.get_path("socket")).unwrap();
+    assert_failure(save_backup("socket"), "not a regular file");
+}
+
+#[test]
 fn fragment_larger_than_the_memory_limit_is_exported() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster();

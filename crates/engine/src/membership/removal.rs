@@ -89,6 +89,13 @@ pub(super) async fn prepare_removal(
         let is_unstarted = classify_node(catalog, home) == NodeState::Unstarted;
         let result = if is_unstarted && !node.mesh.is_reachable(home) {
             Ok(())
+        } else if catalog.list_incomplete_homes().contains(home) {
+            let message = format!(
+                "a lost disk may have acknowledged rows of it; start the lost nodes with their data \
+                 directories, or if those are gone, run `cutwise recover --acknowledge-loss {}`",
+                catalog.topology.get_name(home)
+            );
+            Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
         } else if confirmed_homes.contains(home) {
             send_request::<()>(node, home, Request::CheckEmpty, REQUEST_TIMEOUT).await
         } else {

@@ -49,7 +49,8 @@ fn advise_on_outage(node: &Node, catalog: &CatalogSnapshot) -> Option<Advice> {
 
 fn advise_on_losses(catalog: &CatalogSnapshot) -> Vec<Advice> {
     let (mut items, incomplete_homes) = (Vec::new(), catalog.list_incomplete_homes());
-    for home in catalog.topology.list_nodes().iter() {
+    // The tables of a removed home remain.
+    for home in (0..catalog.topology.get_index_count() as u16).map(cutwise_types::NodeId) {
         let (name, tables) = (catalog.topology.get_name(home), catalog.list_diverged_tables(home));
         if !tables.is_empty() {
             let text = format!(

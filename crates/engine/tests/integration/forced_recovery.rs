@@ -540,6 +540,22 @@ async fn rebuild_is_refused_while_a_returning_disk_may_have_rows_of_its_table() 
     assert_eq!(read_diverged_tables(&cluster).await, [["5|1"]]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn removal_is_refused_while_a_returning_disk_may_have_rows_of_its_node() {
+    let cluster = start_grid().await;
+    lose_write(&cluster, "INSERT INTO events VALUES (5)").await;
+    let removal = crate::stale_catalogs::format_change(&[], &[CENTRE.index()]);
+    check_script(&cluster, "4: DELETE FROM events WHERE cutwise_node = 's004' => DELETE 2").await;
+    let error = cluster.run_sql(READER, &removal).await.err().expect("the node was removed");
+    assert!(error.message.contains("--acknowledge-loss s004"), "{error}");
+    return_node(&cluster, FIRST).await;
+    check_script(&cluster, "7: ALTER CLUSTER ACKNOWLEDGE LOSS 's004' => ALTER CLUSTER").await;
+    retry_statement(&cluster, READER, &removal).await;
+    assert_eq!(read_diverged_tables(&cluster).await, [["5|1"]]);
+    let query = "SELECT count(*) FROM cutwise.advice WHERE advice LIKE '%events_diverged%'";
+    assert_eq!(retry_statement(&cluster, READER, query).await, ["1"]);
+}
+
 fn list_diverged_files(cluster: &TestCluster, node: NodeId, suffix: &str) -> Vec<String> {
     let mut names = cluster.get_disk(node).list_files().unwrap();
     names.retain(|name| name.starts_with("diverged-") && name.ends_with(suffix));

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use cutwise_engine::{NodeConfig, TestCluster};
+use cutwise_engine::{NodeConfig, Outcome, TestCluster};
 use cutwise_storage::{Disk, DiskImage};
 use cutwise_topology::Topology;
 use cutwise_types::{NodeId, mix_bits};
+use futures::TryStreamExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -208,6 +209,22 @@ async fn compaction_removes_scattered_deleted_rows() {
     cluster.crash_node(HOME);
     cluster.get_disk(HOME).restore_image(DiskImage::default());
     check_all_copies(&cluster, ids.into_iter().filter(|&id| id != deleted_id)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn exported_segment_may_be_larger_than_the_memory_limit() {
+    let schema = "CREATE TABLE readings (id BIGINT) WITH (nodes = 's000')";
+    let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 64 << 20;
+    let cluster = TestCluster::start_with(build_ring(), schema, 1, configure).await.unwrap();
+    let mut session = cluster.open_session(NodeId(0));
+    session.run_sql("INSERT INTO readings SELECT generate_series(1, 250000)").await.unwrap();
+    let text = "COPY (SELECT lpad(id::text, 300) FROM readings WHERE id > 1) TO STDOUT";
+    let commands = session.parse_commands(text.into()).await.unwrap();
+    let Ok(Outcome::CopyOut(copy)) = session.execute_command(&commands[0], &[], true).await else {
+        panic!("the statement is not an export")
+    };
+    let row_count = copy.batches.try_fold(0, async |count, batch| Ok(count + batch.row_count));
+    assert_eq!(row_count.await, Ok(249_999));
 }
 
 #[tokio::test(start_paused = true)]

@@ -74,7 +74,9 @@ fn two_digit_year_is_an_error() {
 fn offset_counts_east_of_utc_in_both_timestamp_types() {
     let zones = ["GMT+2", "GMT+02:00", "utc+2", "UTC +02:00", "GMT+0200", "+02", "Etc/GMT-2"];
     let texts = zones.map(|zone| format!("03/04/2025 14:00:00 {zone}"));
-    for text in texts.iter().map(String::as_str).chain(["3-Apr-2025 7:00GMT-5"]) {
+    for text in
+        texts.iter().map(String::as_str).chain(["3-Apr-2025 7:00GMT-5", "2025-04-03 08:30-03:30"])
+    {
         for (data_type, expected) in [
             (DataType::TimestampTz, "2025-04-03 12:00:00+00"),
             (DataType::Timestamp, "2025-04-03 12:00:00"),
@@ -90,6 +92,9 @@ fn offset_counts_east_of_utc_in_both_timestamp_types() {
 fn offset_that_cannot_be_applied_is_an_error() {
     for (text, data_type, expected) in [
         ("2025-04-03 14:00 CET+1", DataType::TimestampTz, "ambiguous"),
+        ("1 Mar 2025 00:00-00:15", DataType::Timestamp, "range"),
+        ("2025-03-01 06:30 - 06:45", DataType::TimestampTz, "range"),
+        ("2025-03-01 12:00-13:00", DataType::TimestampTz, "range"),
         ("14:00:00+02", DataType::Time, "offset"),
         ("14:00:00 GMT+2", DataType::Time, "offset"),
     ] {

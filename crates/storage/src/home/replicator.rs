@@ -39,6 +39,8 @@ struct Replicator<'a> {
     node: NodeId,
     backoff: Backoff,
     has_sent_entries: bool,
+    /// The segments that any session has staged since the last confirmation.
+    downloaded_ids: BTreeSet<SegmentId>,
 }
 
 struct Session {
@@ -62,7 +64,14 @@ enum Step {
 /// Returns `node` when it is no longer a peer.
 pub(super) async fn run_replicator(context: &Context, copy: &LocalCopy, node: NodeId) -> NodeId {
     let backoff = Backoff::new(MAX_RETRY_DELAY);
-    let replicator = Replicator { context, copy, node, backoff, has_sent_entries: false };
+    let replicator = Replicator {
+        context,
+        copy,
+        node,
+        backoff,
+        has_sent_entries: false,
+        downloaded_ids: BTreeSet::new(),
+    };
     tokio::select! {
         biased;
         () = copy.wait_until(|state| state.get_home().find_peer(node).is_none().into()) => node,
@@ -201,7 +210,7 @@ impl Replicator<'_> {
     }
 
     /// Stops waiting when another candidate confirms the entry that names the segment.
-    async fn stage_segment(&self, session: &mut Session, id: SegmentId) -> Result<()> {
+    async fn stage_segment(&mut self, session: &mut Session, id: SegmentId) -> Result<()> {
         let is_confirmed =
             |state: &CopyState| list_pending_segments(state).all(|other| other != id).into();
         let download = async {
@@ -218,6 +227,10 @@ impl Replicator<'_> {
             result = download => {
                 result?;
                 session.staged_ids.insert(id);
+                // Sessions that keep failing after the download must not extend a timeout for ever.
+                if self.downloaded_ids.insert(id) {
+                    self.copy.update_state(CopyState::handle_download_progress);
+                }
             }
         }
         Ok(())
@@ -269,6 +282,7 @@ impl Replicator<'_> {
         (session.position, session.needs_manifest) = (last_position, false);
         session.reply_time = Instant::now();
         session.staged_ids.clear();
+        self.downloaded_ids.clear();
         self.copy.update_state(|state| state.handle_append_reply(self.node, last_position, reply));
         Ok(())
     }

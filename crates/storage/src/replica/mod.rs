@@ -10,7 +10,7 @@ use std::time::Duration;
 use cutwise_runtime::encode_message;
 use cutwise_transport::{Class, Service};
 use cutwise_types::{Error, NodeId, Result, SqlState};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Position;
 use crate::context::{Backoff, Context};
@@ -151,11 +151,11 @@ async fn release_abandoned_segments(context: &Context, copy: &LocalCopy) {
     loop {
         copy.wait_until(|state| (!state.get_replica().staged.is_empty()).into()).await;
         sleep(STAGING_POLL_INTERVAL).await;
+        copy.update_state(CopyState::handle_staging_poll);
         let staged_segments = copy.read_state().get_replica().staged.clone();
-        for (id, StagedSegment { download, request_number, expiry }) in staged_segments {
+        for (id, StagedSegment { download, request_number }) in staged_segments {
             let segment = download.and_then(Result::ok).map(Arc::unwrap_or_clone);
             let is_abandoned = match segment {
-                _ if expiry <= Instant::now() => true,
                 Some(segment) => is_removed_from_home(context, copy.home, &segment).await,
                 None => false,
             };

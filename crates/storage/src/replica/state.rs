@@ -3,7 +3,7 @@
 //! A copy starts unreconciled. The first transfer of a session ends at the home's last sendable entry,
 //! so it reconciles the copy for the rest of the process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cutwise_runtime::Stopwatch;
@@ -18,7 +18,7 @@ use crate::local::segment_files::HeldSegment;
 use crate::local::state::{CopyState, Role};
 use crate::protocol::{AppendRequest, SessionId};
 
-/// A staged segment is kept for at most this long after the home last asked for it.
+/// Staged segments are kept for this long after the home last asked for any. One upload can take hours.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
@@ -43,6 +43,7 @@ pub(crate) struct ReplicaState {
     pub read_lease: Option<Stopwatch>,
     pub staged: BTreeMap<SegmentId, StagedSegment>,
     stage_request_count: u64,
+    stage_request_time: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -51,7 +52,6 @@ pub(crate) struct StagedSegment {
     pub download: Option<Result<HeldSegment>>,
     /// Identifies the home's last request for the segment.
     pub request_number: u64,
-    pub expiry: Instant,
 }
 
 impl ReplicaState {
@@ -137,12 +137,12 @@ impl CopyState {
     pub fn handle_stage_request(&mut self, id: SegmentId) -> bool {
         let replica = self.get_replica_mut();
         replica.stage_request_count += 1;
+        replica.stage_request_time = Some(Instant::now());
         let previous = replica.staged.remove(&id);
         let is_new = previous.is_none();
         let staged = StagedSegment {
             download: previous.and_then(|staged| staged.download),
             request_number: replica.stage_request_count,
-            expiry: Instant::now() + STAGING_TIMEOUT,
         };
         replica.staged.insert(id, staged);
         is_new
@@ -155,6 +155,19 @@ impl CopyState {
     /// The home has been told that the download failed, so its next request starts another.
     pub fn handle_reported_stage_failure(&mut self, id: SegmentId) {
         self.get_replica_mut().staged.remove(&id);
+    }
+
+    /// Releases the segments that the fragment has, and all others after [`STAGING_TIMEOUT`].
+    pub fn handle_staging_poll(&mut self) {
+        let stored_ids = BTreeSet::from_iter(self.fragment.list_segment_ids());
+        let replica = self.get_replica_mut();
+        replica.staged.retain(|id, _| !stored_ids.contains(id));
+        if replica.stage_request_time.take_if(|time| time.elapsed() >= STAGING_TIMEOUT).is_some() {
+            replica.staged.clear();
+            // The session may count on those segments for an entry that it has not sent yet.
+            replica.session = None;
+            self.log.request_checkpoint();
+        }
     }
 
     /// Releases the segment, unless the home has asked for it again after `request_number`.

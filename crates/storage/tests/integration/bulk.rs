@@ -64,6 +64,21 @@ async fn candidate_that_lost_its_staged_segments_fetches_them_before_it_confirms
 }
 
 #[tokio::test(start_paused = true)]
+async fn candidate_keeps_the_first_segments_of_a_long_upload() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.network.limit_rate(HOME, FIRST, LINK_BYTES_PER_SECOND / 8.0);
+    let start_time = Instant::now();
+    let rows = stage_keys(&cluster, 0..3_600_000).await.unwrap();
+    assert!(start_time.elapsed() > Duration::from_secs(900), "{:?}", start_time.elapsed());
+    let commit_time = Instant::now();
+    commit_rows(&cluster, rows, &[]).await.unwrap();
+    cluster.crash_node(HOME).await;
+    let pin = cluster.pin_home(FIRST).await.unwrap();
+    assert_eq!(pin.snapshots[&TABLE].count_live_rows(), 3_600_000);
+    assert!(commit_time.elapsed() < Duration::from_secs(10), "{:?}", commit_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn staged_keys_conflict_with_earlier_and_concurrent_rows_unless_those_are_deleted() {
     let cluster = Cluster::start_seeded(2, 0..1).await;
     let rows = stage_keys(&cluster, 0..20_000).await.unwrap();
