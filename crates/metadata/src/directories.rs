@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cutwise_holders::KeyDirectory;
@@ -27,7 +28,11 @@ const KEY_BYTES: u64 = 24;
 type DirectoryHistory = VecDeque<(Version, Arc<KeyDirectory>)>;
 
 #[derive(Default)]
-pub(crate) struct Directories(Mutex<BTreeMap<SubjectId, DirectoryHistory>>);
+pub(crate) struct Directories {
+    histories: Mutex<BTreeMap<SubjectId, DirectoryHistory>>,
+    /// Whether a directory was evicted since the last check for missing ones.
+    has_evicted: AtomicBool,
+}
 
 impl Directories {
     pub fn find_directory(
@@ -35,14 +40,23 @@ impl Directories {
         subject: SubjectId,
         version: Version,
     ) -> Option<Arc<KeyDirectory>> {
-        Some(self.0.lock().get(&subject)?.iter().find(|entry| entry.0 == version)?.1.clone())
+        Some(
+            self.histories.lock().get(&subject)?.iter().find(|entry| entry.0 == version)?.1.clone(),
+        )
     }
 
     pub fn insert_directory(&self, subject: SubjectId, version: Version, directory: KeyDirectory) {
-        let mut histories = self.0.lock();
+        let mut histories = self.histories.lock();
         let history = histories.entry(subject).or_default();
         history.truncate(RETAINED_EPOCH_COUNT - 1);
         history.push_front((version, Arc::new(directory)));
+    }
+
+    /// Frees the directories of one index. Returns false if there are none.
+    pub fn evict_directory(&self) -> bool {
+        let is_evicted = self.histories.lock().pop_first().is_some();
+        self.has_evicted.fetch_or(is_evicted, Ordering::Relaxed);
+        is_evicted
     }
 }
 
@@ -50,8 +64,11 @@ impl Directories {
 pub(crate) async fn maintain_directories(metadata: Arc<Metadata>) {
     loop {
         sleep(CHECK_INTERVAL).await;
+        if metadata.directories.has_evicted.swap(false, Ordering::Relaxed) {
+            sleep(RETRY_DELAY).await;
+        }
         let subjects = choose_subjects(&metadata);
-        metadata.directories.0.lock().retain(|id, _| subjects.contains(id));
+        metadata.directories.histories.lock().retain(|id, _| subjects.contains(id));
         let mut has_failed = false;
         for id in subjects {
             // A fold that is already running would not extend the new directory.
@@ -68,7 +85,7 @@ pub(crate) async fn maintain_directories(metadata: Arc<Metadata>) {
                 run_directory_job(&metadata, &entry.subject, version, chunk_count).await
             {
                 tracing::debug!(?error, "cannot fill the directory of a holder index");
-                metadata.directories.0.lock().remove(&id);
+                metadata.directories.histories.lock().remove(&id);
                 has_failed = true;
             }
         }

@@ -11,7 +11,7 @@ use cutwise_types::Result;
 use parking_lot::Mutex;
 
 use crate::coverage::Coverage;
-use crate::files::{EncodedHolders, StoredKeys};
+use crate::files::{EncodedHolders, StoredEpoch};
 use crate::registration::RegistrationState;
 use crate::{IndexDefinition, Metadata, Version};
 
@@ -50,7 +50,6 @@ impl ChargedHolders {
 
 pub(crate) struct Epoch {
     pub version: Version,
-    pub holders: Arc<ChargedHolders>,
     pub keys: Mutex<EpochKeys>,
     pub registration: RegistrationState,
     /// Held while keys are read, so that concurrent queries share the work.
@@ -60,13 +59,15 @@ pub(crate) struct Epoch {
 #[derive(Default)]
 pub(crate) struct EpochKeys {
     pub loaded: Option<Arc<LoadedKeys>>,
-    pub stored: Option<Arc<StoredKeys>>,
+    pub stored: Option<Arc<StoredEpoch>>,
     /// Whether `loaded` was evicted to free memory. Then only a job loads the keys again.
     pub is_evicted: bool,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct LoadedKeys {
+    /// `None` only for the empty base of a first epoch.
+    pub holders: Option<Arc<ChargedHolders>>,
     pub known: KnownKeys,
     pub scans: [SideScan; MAX_SIDE_COUNT],
 }
@@ -90,9 +91,9 @@ impl SideScan {
 }
 
 impl Epoch {
-    pub fn new(version: Version, holders: Arc<ChargedHolders>, keys: EpochKeys) -> Arc<Self> {
+    pub fn new(version: Version, keys: EpochKeys) -> Arc<Self> {
         let (registration, scan_lock) = Default::default();
-        Arc::new(Self { version, holders, keys: keys.into(), registration, scan_lock })
+        Arc::new(Self { version, keys: keys.into(), registration, scan_lock })
     }
 
     /// Returns `None` if the keys are not in memory, and their files are unreadable.
@@ -136,7 +137,7 @@ impl Epoch {
             // Reading a segment decodes whole dictionaries, however few of its rows are selected.
             let row_count = rows.parts.iter().map(|part| part.row_count()).sum::<usize>();
             loaded = compute_keys(row_count + loaded.scans[side.0].pending.len() / 4, move || {
-                let LoadedKeys { known, scans } = Arc::make_mut(&mut loaded);
+                let LoadedKeys { known, scans, .. } = Arc::make_mut(&mut loaded);
                 let keys = definition.read_keys(&context, side, &rows, usize::MAX)?;
                 let scan = &mut scans[side.0];
                 let new_keys = known.find_unknown(&keys);
@@ -162,7 +163,7 @@ impl Epoch {
         let keys = self.keys.lock();
         keys.loaded.as_ref().is_some_and(|loaded| {
             keys.stored.as_ref().is_none_or(|stored| {
-                let mut sides = stored.coverage.iter().zip(&loaded.scans);
+                let mut sides = stored.keys.coverage.iter().zip(&loaded.scans);
                 !sides.all(|(stored, scan)| stored.has_segments_of(&scan.published_rows))
             })
         })
@@ -180,7 +181,12 @@ impl LoadedKeys {
         sides.iter().map(|side| self.scans[side.0].pending.len()).sum()
     }
 
-    pub fn to_rank_keys(&self, holders: Arc<HolderMap>, sides: Sides) -> RankKeys {
+    pub fn get_holder_map(&self) -> Arc<HolderMap> {
+        self.holders.as_ref().map(|holders| holders.map.clone()).unwrap_or_default()
+    }
+
+    pub fn to_rank_keys(&self, sides: Sides) -> RankKeys {
+        let holders = self.get_holder_map();
         let pending = sides
             .iter()
             .fold(KeySet::default(), |keys, side| keys.union(&self.scans[side.0].pending));
@@ -200,12 +206,13 @@ impl LoadedKeys {
     /// Returns the state in which `known` has all keys of `context`, and on `pruned_sides` no others.
     pub fn publish_snapshot(
         &self,
+        holders: Arc<ChargedHolders>,
         known: KnownKeys,
         definition: &IndexDefinition,
         context: &LocalContext,
         pruned_sides: Sides,
     ) -> Self {
-        let mut published = Self { known, ..Self::default() };
+        let mut published = Self { holders: Some(holders), known, ..Self::default() };
         for (side, snapshot) in definition.list_snapshots(context, Sides::ALL) {
             let row_count = snapshot.count_live_rows();
             let pruned_counts = Some(match pruned_sides.contains(side) {
@@ -221,6 +228,7 @@ impl LoadedKeys {
     /// Applies changes that another host of the rank has published from its own snapshot.
     pub fn apply_changes(
         &self,
+        holder_changes: &HolderMap,
         added: KeySet,
         deleted: &KeySet,
         memory: &IndexMemory,
@@ -235,7 +243,13 @@ impl LoadedKeys {
             }
         }
         let known = self.known.clone().without_keys(deleted, memory)?;
-        Ok(Self { known: known.with_keys(added.charge_memory(memory)?, memory)?, scans })
+        let known = known.with_keys(added.charge_memory(memory)?, memory)?;
+        let mut map = self.get_holder_map();
+        if !holder_changes.is_empty() {
+            map = Arc::new(map.apply_changes(holder_changes));
+        }
+        let holders = ChargedHolders::from_base(self.holders.as_ref(), map, memory)?;
+        Ok(Self { holders: Some(holders), known, scans })
     }
 
     fn get_pruned_counts(&self, side: Side, row_count: u64) -> (u64, u64) {

@@ -17,7 +17,7 @@ use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::epoch::{ChargedHolders, Epoch, LoadedKeys};
+use crate::epoch::{Epoch, LoadedKeys};
 use crate::requests::MetadataRequest;
 use crate::{IndexDefinition, Metadata, SubjectId, Version};
 
@@ -257,8 +257,7 @@ async fn encode_changes(
     let Some((base_keys, keys)) = base_keys.zip(epoch.load_keys(metadata).await?) else {
         return Ok(None);
     };
-    let base_map = base.map(|base| base.holders.map.clone()).unwrap_or_default();
-    let map = epoch.holders.map.clone();
+    let (base_map, map) = (base_keys.get_holder_map(), keys.get_holder_map());
     compute_keys(keys.known.count_entries().max(base_keys.known.count_entries()), move || {
         let is_map_unchanged = Arc::ptr_eq(&map, &base_map);
         let mut changes = EpochChanges {
@@ -300,14 +299,8 @@ async fn store_copy(metadata: &Metadata, name: CopyName, changes: EncodedKeys) -
                 return Ok(None);
             }
         }
-        let base_holders = base.as_ref().map(|base| &base.holders);
-        let mut map = base_holders.map(|holders| holders.map.clone()).unwrap_or_default();
-        if !holders.is_empty() {
-            map = Arc::new(map.apply_changes(&holders));
-        }
-        let keys = base_keys.apply_changes(added, &deleted, &memory)?;
-        let holders = ChargedHolders::from_base(base_holders, map, &memory)?;
-        Ok(Some(Epoch::new(version, holders, keys.into())))
+        let keys = base_keys.apply_changes(&holders, added, &deleted, &memory)?;
+        Ok(Some(Epoch::new(version, keys.into())))
     })
     .await?;
     let Some(epoch) = epoch else { return Ok(false) };

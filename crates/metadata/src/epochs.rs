@@ -8,6 +8,7 @@ use cutwise_runtime::{EvictableCache, MemoryBudget};
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 
+use crate::directories::Directories;
 use crate::epoch::Epoch;
 use crate::epoch_copy::CopyState;
 use crate::{SubjectId, Version};
@@ -30,14 +31,19 @@ pub(crate) struct EpochStore {
     histories: Mutex<BTreeMap<(SubjectId, NodeId), EpochHistory>>,
     pub memory: IndexMemory,
     max_retained_bytes: usize,
+    directories: Arc<Directories>,
 }
 
-/// Known keys can be read again from their files.
+/// Known keys and holder maps can be read again from their files. Directories are evicted last,
+/// because they are filled again over the links.
 impl EvictableCache for EpochStore {
     fn evict_entry(&self) -> bool {
         let count_saved_keys = |epoch: &Arc<Epoch>| {
             let keys = epoch.keys.lock();
-            keys.stored.as_ref().and(keys.loaded.as_ref()).map(|keys| keys.known.count_entries())
+            keys.stored
+                .as_ref()
+                .and(keys.loaded.as_ref())
+                .map(|keys| keys.known.count_entries().max(keys.get_holder_map().len()))
         };
         let count_keys =
             |history: &&EpochHistory| history.epochs.iter().filter_map(count_saved_keys).max();
@@ -47,7 +53,7 @@ impl EvictableCache for EpochStore {
         let largest = histories.values().max_by_key(count_keys);
         let Some(history) = largest.filter(|history| count_keys(history) >= Some(min_key_count))
         else {
-            return false;
+            return is_large && self.directories.evict_directory();
         };
         history.copy_state.release_bases();
         for mut keys in history.epochs.iter().map(|epoch| epoch.keys.lock()) {
@@ -60,11 +66,12 @@ impl EvictableCache for EpochStore {
 }
 
 impl EpochStore {
-    pub fn new(budget: &MemoryBudget) -> Arc<Self> {
+    pub fn new(budget: &MemoryBudget, directories: Arc<Directories>) -> Arc<Self> {
         let store = Arc::new(Self {
             histories: Mutex::default(),
             memory: IndexMemory::new(budget),
             max_retained_bytes: budget.get_limit_bytes() / RETAINED_MEMORY_DIVISOR,
+            directories,
         });
         budget.register_cache(Arc::<Self>::downgrade(&store));
         store

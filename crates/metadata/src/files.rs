@@ -37,12 +37,12 @@ pub(crate) struct Manifest {
     pub epochs: Vec<StoredEpoch>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StoredEpoch {
     pub rank: NodeId,
     base_holders: StoredBlob,
     holder_changes: Arc<HolderMap>,
-    keys: Arc<StoredKeys>,
+    pub keys: Arc<StoredKeys>,
 }
 
 /// The form of [`LoadedKeys`] on the disk.
@@ -59,7 +59,7 @@ pub(crate) struct Blob {
     hash: u128,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum StoredBlob {
     Inline(Bytes),
     File { hash: u128 },
@@ -116,21 +116,32 @@ impl StoredEpoch {
             let layers: Vec<Blob> = layers
                 .map(|layer| Blob { bytes: layer.keys.get_bytes().clone(), hash: layer.hash })
                 .collect();
-            keys.stored = Some(Arc::new(StoredKeys {
+            let stored_keys = Arc::new(StoredKeys {
                 subject,
                 layers: layers.iter().map(Into::into).collect(),
                 coverage: loaded.scans.iter().map(|scan| scan.published_rows.clone()).collect(),
-            }));
-            blobs.extend(layers);
+            });
+            let EncodedHolders { base, changes: holder_changes } =
+                loaded.holders.as_ref()?.encoded.clone();
+            let base_holders = StoredBlob::from(&base);
+            keys.stored =
+                Some(Arc::new(Self { rank, base_holders, holder_changes, keys: stored_keys }));
+            blobs.extend(layers.into_iter().chain([base]));
         }
-        let EncodedHolders { base, changes: holder_changes } = epoch.holders.encoded.clone();
-        let base_holders = StoredBlob::from(&base);
-        blobs.push(base);
-        Some(Self { rank, base_holders, holder_changes, keys: keys.stored.clone()? })
+        keys.stored.as_deref().cloned()
     }
 }
 
 impl Manifest {
+    /// Returns the parts of the epoch, without loading their keys and holder maps.
+    pub fn list_epochs(&self) -> Vec<(NodeId, Arc<Epoch>)> {
+        let create_epoch = |stored: &StoredEpoch| {
+            let keys = EpochKeys { stored: Some(Arc::new(stored.clone())), ..EpochKeys::default() };
+            (stored.rank, Epoch::new(self.publication.version, keys))
+        };
+        self.epochs.iter().map(create_epoch).collect()
+    }
+
     fn list_file_names(&self) -> BTreeSet<String> {
         let id = self.subject.compute_id();
         let blobs = self
@@ -210,12 +221,20 @@ impl MetadataFiles {
     /// Returns `None` if a file is missing or damaged. Fails only for lack of memory.
     pub async fn read_keys(
         &self,
-        stored: Arc<StoredKeys>,
+        epoch: Arc<StoredEpoch>,
         memory: IndexMemory,
     ) -> Result<Option<LoadedKeys>> {
         let files = self.clone();
         run_blocking(move || {
-            let mut loaded = LoadedKeys::default();
+            let (stored, changes) = (&epoch.keys, epoch.holder_changes.clone());
+            let Some(bytes) = files.read_blob(stored.subject, &epoch.base_holders) else {
+                return Ok(None);
+            };
+            let Ok(map) = decode_message::<HolderMap>(&bytes) else { return Ok(None) };
+            let map = Arc::new(map.apply_changes(&changes));
+            let encoded = EncodedHolders { base: Blob { hash: xxh3_128(&bytes), bytes }, changes };
+            let holders = Some(Arc::new(ChargedHolders::new(map, encoded, &memory)?));
+            let mut loaded = LoadedKeys { holders, ..LoadedKeys::default() };
             for layer in &stored.layers {
                 let Some(bytes) = files.read_blob(stored.subject, layer) else { return Ok(None) };
                 let keys = KeySet::from_bytes(bytes).charge_memory(&memory)?;
@@ -227,25 +246,6 @@ impl MetadataFiles {
             Ok(Some(loaded))
         })
         .await
-    }
-
-    /// Returns the parts of the manifest's epoch whose holder maps are intact and fit the memory,
-    /// without loading their keys. Blocking.
-    pub fn read_epochs(
-        &self,
-        manifest: &Manifest,
-        memory: &IndexMemory,
-    ) -> Vec<(NodeId, Arc<Epoch>)> {
-        let read_epoch = |stored: &StoredEpoch| {
-            let bytes = self.read_blob(stored.keys.subject, &stored.base_holders)?;
-            let changes = stored.holder_changes.clone();
-            let map = decode_message::<HolderMap>(&bytes).ok()?.apply_changes(&changes);
-            let encoded = EncodedHolders { base: Blob { hash: xxh3_128(&bytes), bytes }, changes };
-            let holders = Arc::new(ChargedHolders::new(Arc::new(map), encoded, memory).ok()?);
-            let keys = EpochKeys { stored: Some(stored.keys.clone()), ..EpochKeys::default() };
-            Some((stored.rank, Epoch::new(manifest.publication.version, holders, keys)))
-        };
-        manifest.epochs.iter().filter_map(read_epoch).collect()
     }
 
     /// Removes a damaged file, so that an equal blob is written again.

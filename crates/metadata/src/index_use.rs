@@ -170,8 +170,7 @@ impl IndexUse<'_> {
             scan_rank_keys(self.metadata, self.rank, definition, sides, version).await?
         {
             let key_count = keys.count_pending_keys(sides);
-            let map = epoch.holders.map.clone();
-            let merge_sides = move || Ok(keys.to_rank_keys(map, sides));
+            let merge_sides = move || Ok(keys.to_rank_keys(sides));
             return Ok((Some(epoch), compute_keys(key_count, merge_sides).await?));
         }
         let publication = self.metadata.find_publication(subject);

@@ -157,7 +157,7 @@ pub struct Metadata {
     publications: watch::Sender<()>,
     epochs: Arc<EpochStore>,
     pub filled_slices: FilledSlices,
-    directories: directories::Directories,
+    directories: Arc<directories::Directories>,
     files: MetadataFiles,
     persistence: Persistence,
     refreshes: leader::RunningRefreshes,
@@ -169,7 +169,8 @@ impl Metadata {
     /// Starts to answer other nodes and to watch this node's writes.
     pub fn start(node: Arc<JobNode>) -> Arc<Self> {
         let (entries, publications, persistence, refreshes, leader_order) = Default::default();
-        let epochs = EpochStore::new(&node.resources.memory);
+        let directories = Arc::<directories::Directories>::default();
+        let epochs = EpochStore::new(&node.resources.memory, directories.clone());
         let files = MetadataFiles::new(node.store.get_disk(), node.id);
         let metadata = Arc::new(Self {
             node: node.clone(),
@@ -177,7 +178,7 @@ impl Metadata {
             publications,
             epochs,
             filled_slices: FilledSlices::default(),
-            directories: Default::default(),
+            directories,
             files,
             persistence,
             refreshes,

@@ -57,7 +57,7 @@ pub(crate) async fn persist_metadata(metadata: Arc<Metadata>) {
 /// Blocking.
 fn restore_subject(metadata: &Metadata, manifest: Manifest) {
     let (id, store) = (manifest.subject.compute_id(), &metadata.epochs);
-    for (rank, epoch) in metadata.files.read_epochs(&manifest, &store.memory) {
+    for (rank, epoch) in manifest.list_epochs() {
         store.insert_epoch(id, rank, epoch);
     }
     let Manifest { subject, publication, own_rows, .. } = manifest;

@@ -155,16 +155,17 @@ impl RefreshProgram {
         let link_state = rank.node.mesh.get_link_state();
         let key_count = state.keys.known.count_entries() / 4 + state.keys.pending.len();
         let (epoch, summary) = compute_keys(key_count, move || {
-            let RankState { base, loaded, keys, pruned_sides } = state;
+            let RankState { loaded, keys, pruned_sides, .. } = state;
             let known = keys.known.with_keys(keys.pending, &memory)?;
             let count_hops = |partner| link_state.get_hop_count(partner).map_or(1, u32::from);
             let side_count = own_definition.iterate_sources(Sides::ALL).count();
             let summary =
                 IndexSummary::new(context.rank, side_count, &known, &keys.holders, count_hops);
-            let base_holders = base.as_ref().map(|base| &base.holders);
-            let holders = ChargedHolders::from_base(base_holders, keys.holders, &memory)?;
-            let loaded = loaded.publish_snapshot(known, &own_definition, &context, pruned_sides);
-            Ok((Epoch::new(version, holders, loaded.into()), summary))
+            let holders =
+                ChargedHolders::from_base(loaded.holders.as_ref(), keys.holders, &memory)?;
+            let loaded =
+                loaded.publish_snapshot(holders, known, &own_definition, &context, pruned_sides);
+            Ok((Epoch::new(version, loaded.into()), summary))
         })
         .await?;
         if holds_fragment(rank, definition, Sides::ALL) {
@@ -220,7 +221,7 @@ impl RefreshProgram {
         let (definition, context) = (definition.clone(), rank.local.clone());
         let memory = metadata.epochs.memory.clone();
         compute_keys(key_count, move || {
-            let mut keys = loaded.to_rank_keys(base.holders.map.clone(), Sides::ALL);
+            let mut keys = loaded.to_rank_keys(Sides::ALL);
             keys.fold_calls(calls, &memory)?;
             let mut pruned_sides = Sides::default();
             for (side, snapshot) in snapshots {

@@ -269,6 +269,16 @@ async fn deleted_value_leaves_the_statistics_of_other_nodes_within_a_minute() {
 
 #[tokio::test(start_paused = true)]
 async fn small_indexes_are_evicted_if_they_fill_the_memory() {
+    check_eviction(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_maps_of_shared_keys_are_evicted() {
+    check_eviction(1200).await;
+}
+
+/// Each node but the last shares `shared_count` keys with the next one.
+async fn check_eviction(shared_count: u32) {
     const TABLE_COUNT: u32 = 12;
     let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 8 << 20;
     let cluster = TestCluster::start_with(build_ring(), "", 1, configure).await.unwrap();
@@ -278,7 +288,7 @@ async fn small_indexes_are_evicted_if_they_fill_the_memory() {
         sleep(Duration::from_secs(1)).await;
         for node in NODES {
             for _ in 0..2 {
-                let first = u32::from(node.0) * KEYS_PER_NODE;
+                let first = u32::from(node.0) * (KEYS_PER_NODE - shared_count);
                 insert_keys(&cluster, node, &table, first, KEYS_PER_NODE).await;
             }
         }
@@ -291,8 +301,43 @@ async fn small_indexes_are_evicted_if_they_fill_the_memory() {
     assert!(index_bytes > memory.get_limit_bytes() / 20, "{index_bytes}");
     drop(memory.reserve(memory.get_limit_bytes()));
     let retained_bytes = node.executor.get_holder_index_bytes();
-    assert!(retained_bytes < index_bytes * 3 / 4, "{retained_bytes} of {index_bytes}");
+    assert!(retained_bytes <= memory.get_limit_bytes() / 32, "{retained_bytes} of {index_bytes}");
     let query = "SELECT count(DISTINCT key) FROM keys_0";
     let rows = cluster.run_sql(NODES[0], query).await.unwrap().format_rows();
-    assert_eq!(rows, [(4 * KEYS_PER_NODE).to_string()]);
+    assert_eq!(rows, [(4 * KEYS_PER_NODE - 3 * shared_count).to_string()]);
+    let query = "SELECT count(*) FROM keys_0 JOIN keys_1 USING (key)";
+    let rows = cluster.run_sql(NODES[0], query).await.unwrap().format_rows();
+    assert_eq!(rows, [(16 * KEYS_PER_NODE + 24 * shared_count).to_string()]);
+    assert!(node.executor.get_holder_index_bytes() > retained_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn evictions_at_any_time_change_no_answer() {
+    let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 6 << 20;
+    let schema = "CREATE TABLE parts (part BIGINT); CREATE TABLE uses (part BIGINT)";
+    let cluster = TestCluster::start_with(build_ring(), schema, 1, configure).await.unwrap();
+    for node in NODES {
+        let first = u32::from(node.0) * KEYS_PER_NODE;
+        insert_keys(&cluster, node, "parts", first, KEYS_PER_NODE).await;
+        insert_keys(&cluster, node, "uses", first, KEYS_PER_NODE).await;
+    }
+    let evict_indexes = async |delay| {
+        sleep(delay).await;
+        for node in NODES.map(|node| cluster.get_node(node).unwrap()) {
+            drop(node.resources.memory.reserve(node.resources.memory.get_limit_bytes()));
+        }
+    };
+    for round in 0..12 {
+        // The directory is filled again in this time.
+        sleep(Duration::from_secs(70)).await;
+        let change_and_join = async {
+            let first = 4 * KEYS_PER_NODE + 300 * round;
+            insert_keys(&cluster, NODES[round as usize % 4], "parts", first, 300).await;
+            insert_keys(&cluster, NODES[round as usize % 3], "uses", first, 300).await;
+            for _ in 0..4 {
+                check_join(&cluster, 300 * (round + 1)).await;
+            }
+        };
+        tokio::join!(change_and_join, evict_indexes(Duration::from_millis(25) * round));
+    }
 }
