@@ -4,7 +4,7 @@ use cutwise_algebra::{ExchangeKind, Plan};
 use cutwise_engine::{NodeConfig, TestCluster};
 use cutwise_types::NodeId;
 
-use crate::harness::{build_ring, check_script};
+use crate::harness::{build_ring, check_script, run_statement};
 
 const SCHEMA: &str = "
     CREATE TABLE readings (meter BIGINT, hour BIGINT, energy BIGINT);
@@ -79,6 +79,74 @@ async fn the_senders_and_the_root_of_a_reduction_spill() {
         0: SELECT count(DISTINCT meter * 100 + hour + energy / 2000000) FROM readings => [400000]
         0: SELECT count(*), sum(n) FROM (SELECT count(*) AS n FROM (SELECT meter * 100 + hour AS id FROM readings UNION ALL SELECT -1 - meter FROM meters) u GROUP BY id HAVING count(*) > 1) g => [400|800]";
     check_script(&start_cluster().await, script).await;
+}
+
+/// Runs `query` with a plan that has an exchange of three or more columns that `is_required`.
+async fn run_with_exchange(query: &str, is_required: fn(&ExchangeKind) -> bool) -> String {
+    let cluster = start_cluster().await;
+    let (mut session, node) =
+        (cluster.open_session(NodeId(0)), cluster.get_node(NodeId(0)).unwrap());
+    session.run_sql("SET cutwise.max_query_time = '10min'; ANALYZE").await.unwrap();
+    for option in
+        ["holder_index", "eager_aggregation", "semijoin_reduction", "lookup", "key_directory"]
+    {
+        session.run_sql(&format!("SET cutwise.{option} = off")).await.unwrap();
+    }
+    let is_required = |plan: &Plan| matches!(plan, Plan::Exchange(exchange) if is_required(&exchange.kind) && plan.get_fields().len() > 2);
+    for seed in 0..200 {
+        session
+            .run_sql(&format!("SET cutwise.perturbation_seed = {seed}; EXPLAIN {query}"))
+            .await
+            .unwrap();
+        let planned = node.executor.list_queries().remove(0).planned.unwrap();
+        if planned.plan.root.contains_operator(&is_required) {
+            return run_statement(&mut session, query).await;
+        }
+    }
+    panic!("no plan has the exchange");
+}
+
+/// Each reading matches itself, and 800 of them also match their duplicate on another node.
+const SELF_JOIN: &str = "SELECT count(*) FROM readings a JOIN readings b USING (meter, hour)
+    WHERE a.energy + b.energy >= 0";
+
+#[tokio::test(start_paused = true)]
+async fn the_senders_and_receivers_of_a_shuffle_spill() {
+    let is_shuffle = |kind: &ExchangeKind| matches!(kind, ExchangeKind::Shuffle { .. });
+    assert_eq!(run_with_exchange(SELF_JOIN, is_shuffle).await, "[401200]");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_root_and_receivers_of_a_broadcast_spill() {
+    let is_broadcast = |kind: &ExchangeKind| matches!(kind, ExchangeKind::Broadcast { .. });
+    assert_eq!(run_with_exchange(SELF_JOIN, is_broadcast).await, "[401200]");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "53200 out of query memory")]
+async fn known_bug_rows_with_a_shared_key_do_not_spill() {
+    let cluster = start_cluster().await;
+    for _ in 0..20 {
+        let insert = "INSERT INTO readings SELECT 1000, 0, 0 FROM generate_series(1, 10000)";
+        cluster.run_sql(NodeId(1), insert).await.unwrap();
+    }
+    let script = "
+        0: SET cutwise.eager_setup = on; ANALYZE => ANALYZE
+        0: SELECT count(*) FROM (SELECT hour, row_number() OVER (PARTITION BY meter ORDER BY energy) AS n FROM readings) w WHERE n + hour > 0 => [600400]";
+    check_script(&cluster, script).await;
+}
+
+#[test]
+#[should_panic(expected = "the clone has copied the rows")]
+fn known_bug_cloning_a_plan_copies_the_rows_of_temporary_tables() {
+    let plan = Plan::Values { fields: Vec::new(), rows: vec![Vec::new(); 1000] };
+    let clone = plan.clone();
+    let (Plan::Values { rows, .. }, Plan::Values { rows: cloned_rows, .. }) = (&plan, &clone)
+    else {
+        unreachable!()
+    };
+    // A query's plan is cloned on the thread of the links.
+    assert!(std::ptr::eq(rows.as_ptr(), cloned_rows.as_ptr()), "the clone has copied the rows");
 }
 
 #[tokio::test(start_paused = true)]

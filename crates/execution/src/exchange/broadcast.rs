@@ -1,5 +1,6 @@
 //! Copies rows down packed trees, once for each link.
 
+use cutwise_algebra::Combine;
 use cutwise_collective::Communicator;
 use cutwise_job::JobResult;
 use cutwise_topology::Route;
@@ -7,21 +8,56 @@ use cutwise_types::Batch;
 use futures::future::try_join_all;
 
 use super::ExchangeRun;
-use super::chunks::{decode_rows, encode_rows, split_by_weight};
+use super::chunks::{append_end_flag, decode_rows, encode_rows, split_by_weight, split_end_flag};
+use super::received_rows::ReceivedRows;
+use crate::stage::SpilledBlock;
 
 /// A broadcast over several trees takes one turn for this many expected bytes.
 const TURN_BYTES: u64 = 32 << 10;
 const MAX_TURN_COUNT: u64 = 16;
 
 impl ExchangeRun<'_> {
-    /// Returns the root's `rows` on the ranks that all trees of `route` contain. Each tree carries
-    /// a share of the encoded bytes.
+    /// Returns the root's `rows` and spilled rows on the ranks that all trees of `route` contain.
     pub(super) async fn broadcast(
         &self,
         rows: Batch,
         route: &Route,
         communicator: &Communicator,
-    ) -> JobResult<Batch> {
+    ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
+        if communicator.rank() == route.trees[0].0.root {
+            let blocks = self.spilled_blocks.unwrap_or_default();
+            for block in blocks {
+                let block_rows = self.read_block(block).await?;
+                self.broadcast_batch(block_rows, false, route, communicator).await?;
+            }
+            let (rows, _) = self.broadcast_batch(rows, true, route, communicator).await?;
+            return Ok((rows, blocks.to_vec()));
+        }
+        let mut received = ReceivedRows::new(self, 1);
+        loop {
+            let (batch, is_last) =
+                self.broadcast_batch(rows.clone(), true, route, communicator).await?;
+            received.add_rows(batch).await?;
+            if is_last {
+                let (mut batches, blocks) = received.finish();
+                let rows = match batches.len() {
+                    1 => batches.remove(0),
+                    _ => self.combine_batches(&Combine::Concatenate, batches).await?,
+                };
+                return Ok((rows, blocks));
+            }
+        }
+    }
+
+    /// Returns the root's `rows` and `is_last`. Each tree carries a share of the encoded bytes. All
+    /// ranks acknowledge a batch that is not the last, which bounds the bytes in transit.
+    async fn broadcast_batch(
+        &self,
+        rows: Batch,
+        is_last: bool,
+        route: &Route,
+        communicator: &Communicator,
+    ) -> JobResult<(Batch, bool)> {
         let (rank, column_count) = (communicator.rank(), self.fields.len());
         let mut payload = None;
         if rank == route.trees[0].0.root {
@@ -56,22 +92,30 @@ impl ExchangeRun<'_> {
         let stripes = stripes.map(|(index, ((tree, _), range))| {
             let (channel, share) = (
                 communicator.open_channel(index),
-                payload.as_ref().map(|payload| payload.slice(range)),
+                payload.as_ref().map(|payload| append_end_flag(payload.slice(range), is_last)),
             );
-            async move { channel.broadcast_bytes(tree, share).await }
+            async move {
+                let (share, is_last) = split_end_flag(channel.broadcast_bytes(tree, share).await?);
+                if !is_last {
+                    channel.reduce(tree, (), |(), ()| {}).await?;
+                }
+                JobResult::Ok((share, is_last))
+            }
         });
         let shares = try_join_all(stripes.collect::<Vec<_>>()).await?;
+        let is_last = shares.iter().all(|(_, is_last)| *is_last);
+        let shares = Vec::from_iter(shares.into_iter().map(|(share, _)| share));
         if payload.is_some() {
-            return Ok(rows);
+            return Ok((rows, is_last));
         }
         let bytes = if shares.len() == route.trees.len() * turn_count {
             shares.concat()
         } else {
             Vec::new()
         };
-        Ok(self
+        let decoding = self
             .interpreter
-            .compute_rows(bytes.len() / 16, move |_| decode_rows(&bytes, column_count))
-            .await?)
+            .compute_rows(bytes.len() / 16, move |_| decode_rows(&bytes, column_count));
+        Ok((decoding.await?, is_last))
     }
 }

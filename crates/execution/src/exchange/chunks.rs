@@ -40,6 +40,19 @@ pub(super) fn decode_rows(bytes: &[u8], column_count: usize) -> Result<Batch> {
     Ok(rows)
 }
 
+/// Appends whether `payload` is its sender's last. An empty last payload stays empty.
+pub(super) fn append_end_flag(payload: Bytes, is_last: bool) -> Bytes {
+    if is_last && payload.is_empty() {
+        return payload;
+    }
+    [&payload[..], &[is_last.into()]].concat().into()
+}
+
+/// Reverses [`append_end_flag`].
+pub(super) fn split_end_flag(message: Bytes) -> (Bytes, bool) {
+    (message.slice(..message.len().saturating_sub(1)), message.last() != Some(&0))
+}
+
 /// Estimates the encoded size of `rows` from a sample.
 pub(super) fn estimate_encoded_bytes(rows: &Batch) -> u64 {
     let sample = rows.slice(0..rows.row_count.min(SAMPLE_ROW_COUNT));

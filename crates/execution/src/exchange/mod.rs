@@ -6,6 +6,7 @@ mod keyed;
 mod lookup;
 mod merge_buffer;
 mod private_rows;
+mod received_rows;
 mod reduce;
 mod sizes;
 mod slice;
@@ -44,7 +45,7 @@ struct ExchangeRun<'a> {
     is_streamed: bool,
     /// Whether this rank's input exceeds the limit, so that a reduction sends none of it.
     is_oversize: bool,
-    /// The spilled input of a reduction. `None` if the exchange must hold its output.
+    /// The spilled input. `None` if the exchange must hold its output.
     spilled_blocks: Option<&'a [SpilledBlock]>,
 }
 
@@ -72,7 +73,12 @@ impl Interpreter<'_> {
         };
         // The relays of a `Top` need each sender's rows in one order.
         let may_spill = key_count > 0
-            || matches!(exchange.kind, ExchangeKind::Reduce { combine: Combine::Concatenate, .. });
+            || matches!(
+                exchange.kind,
+                ExchangeKind::Reduce { combine: Combine::Concatenate, .. }
+                    | ExchangeKind::Broadcast { .. }
+                    | ExchangeKind::Shuffle { .. }
+            );
         let measure = Overflow::Measure { byte_limit, key_count, may_spill };
         let overflow = match &exchange.kind {
             _ if keeps_own_rows => Overflow::Defer,
@@ -145,7 +151,7 @@ impl Interpreter<'_> {
         }
         let (rows, blocks) = rows?;
         drop(input.rows);
-        // A reduction has sent its spilled input, or returned it in `blocks`.
+        // The exchange has sent its spilled input, or returned it in `blocks`.
         let deferred = input.deferred.filter(|_| !may_spill || input.spilled.is_none());
         let output = StageOutput { deferred, ..self.hold_rows(stage.root, rows)? };
         Ok(self.add_spilled_blocks(stage.id, &exchange.kind, output, blocks).await?)
@@ -168,7 +174,7 @@ impl Interpreter<'_> {
                 return run.reduce(rows, self.get_route(*route)?, combine, communicator).await;
             }
             ExchangeKind::Broadcast { route } => {
-                run.broadcast(rows, self.get_route(*route)?, communicator).await
+                return run.broadcast(rows, self.get_route(*route)?, communicator).await;
             }
             ExchangeKind::ToHolders { keys, source, target, receivers } => {
                 run.send_to_holders(rows, keys, [source, target], receivers, communicator).await
@@ -182,7 +188,7 @@ impl Interpreter<'_> {
                 run.send_to_nodes(rows, receiver, communicator).await
             }
             ExchangeKind::Shuffle { keys, receivers } => {
-                run.shuffle(rows, keys, receivers, communicator).await
+                return run.shuffle(rows, keys, receivers, communicator).await;
             }
         };
         Ok((rows?, Vec::new()))
@@ -190,6 +196,11 @@ impl Interpreter<'_> {
 }
 
 impl ExchangeRun<'_> {
+    async fn read_block(&self, block: &SpilledBlock) -> Result<Batch> {
+        let block = block.clone();
+        self.interpreter.compute_rows(usize::MAX, move |_| block.read_rows()).await
+    }
+
     async fn combine_batches(&self, combine: &Combine, batches: Vec<Batch>) -> Result<Batch> {
         let (combine, fields) = (combine.clone(), self.fields.to_vec());
         let row_count = batches.iter().map(|batch| batch.row_count).sum();

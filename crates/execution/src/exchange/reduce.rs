@@ -23,13 +23,12 @@ use super::chunks::{
     split_by_weight,
 };
 use super::merge_buffer::MergeBuffer;
-use crate::stage::{SpillWriter, SpilledBlock, compute_block_bytes};
+use super::received_rows::ReceivedRows;
+use crate::stage::SpilledBlock;
 
 const HASH_RANGE: usize = 1 << 16;
 /// A streaming relay holds rows until they have this many bytes, so that they share a message.
 const COALESCED_BYTES: usize = 400;
-/// The root spills the rows that it receives beyond this many times the bytes that a stage holds.
-const RECEIVED_BYTES_FACTOR: usize = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Chunk {
@@ -147,10 +146,8 @@ impl ExchangeRun<'_> {
             if stripes.iter().any(|stripe| stripe.contribution.is_truncated) {
                 break;
             }
-            let block = block.clone();
             let (combine, is_streamed) = (stripes[0].combine, stripes[0].is_streamed);
-            let rows =
-                self.interpreter.compute_rows(usize::MAX, move |_| block.read_rows()).await?;
+            let rows = self.read_block(block).await?;
             let shares = self.split_rows(rows, route, combine, is_streamed, rank.id()).await?;
             for (stripe, rows) in stripes.iter_mut().zip(shares) {
                 let Some(parent) = stripe.tree.get_parent(rank.id()) else { continue };
@@ -303,26 +300,10 @@ impl Stripe<'_> {
 
     /// Runs on the root.
     async fn collect_rows(mut self) -> JobResult<(Vec<Batch>, Vec<SpilledBlock>)> {
-        let interpreter = self.run.interpreter;
-        let mut reservation = interpreter.rank.local.resources.memory.create_reservation();
-        let mut max_bytes =
-            RECEIVED_BYTES_FACTOR * interpreter.get_max_held_bytes() / self.tree_count;
-        let (mut batches, mut writer) = (Vec::new(), SpillWriter::default());
+        let mut received = ReceivedRows::new(self.run, self.tree_count);
         while !self.pending_children.is_empty() {
             let rows = decode_rows(&self.receive_chunk().await?.1, self.run.fields.len())?;
-            let growth = reservation.grow(rows.estimate_bytes());
-            batches.push(rows);
-            if self.run.spilled_blocks.is_none() {
-                growth?;
-            } else if growth.is_err() || reservation.get_byte_count() > max_bytes {
-                let batches = std::mem::take(&mut batches);
-                let write_batches = interpreter.compute_rows(usize::MAX, move |context| {
-                    writer.write_batches(batches, context).map(|()| writer)
-                });
-                writer = write_batches.await?;
-                reservation.resize(0)?;
-                max_bytes = max_bytes.min(compute_block_bytes(&interpreter.rank.local));
-            }
+            received.add_rows(rows).await?;
         }
         let (sender_count, expected_count) =
             (self.contribution.sender_count, self.run.senders.len());
@@ -335,7 +316,7 @@ impl Stripe<'_> {
         if self.contribution.is_truncated {
             return Err(self.run.meter.create_failure());
         }
-        Ok((batches, writer.finish()))
+        Ok(received.finish())
     }
 
     /// Returns the chunks that remain to be sent when all children have finished.

@@ -1,4 +1,4 @@
-//! Completes the output of a reduction whose root has spilled rows.
+//! Completes the output of an exchange whose receiver has spilled rows.
 
 use std::sync::Arc;
 
