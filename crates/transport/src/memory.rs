@@ -38,6 +38,7 @@ struct NetworkState {
     connection_count: u64,
     faults: Faults,
     proxied_nodes: NodeSet,
+    keeps_proxied_ports: bool,
 }
 
 #[derive(Default)]
@@ -136,6 +137,11 @@ impl MemoryNetwork {
     /// Makes later connections to `node` pass a proxy, which acknowledges all bytes at once.
     pub fn add_proxy(&self, node: NodeId) {
         self.state.lock().proxied_nodes.insert(node);
+    }
+
+    /// Makes all proxies keep both ports of their connections.
+    pub fn make_proxies_transparent(&self) {
+        self.state.lock().keeps_proxied_ports = true;
     }
 
     /// Stops delivery to and from `node` without closing its connections, as a pause or a power
@@ -239,7 +245,7 @@ impl Stream for MemoryStream {
     }
 
     fn get_ports(&self) -> [u16; 2] {
-        [0, self.is_proxied.into()]
+        [0, (self.is_proxied && !self.network.state.lock().keeps_proxied_ports).into()]
     }
 }
 

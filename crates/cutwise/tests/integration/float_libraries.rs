@@ -1,18 +1,22 @@
 //! Nodes whose C libraries differ compute the same floating-point values.
 
-use crate::harness::Workspace;
+use crate::harness::{Node, Process, Workspace};
 
 /// On x86-64, glibc has other variants of its functions for processors without these features.
 const WITHOUT_FMA: &str = "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2,-FMA,-FMA4";
+
+fn restart_without_fma(node: &mut Node) -> Process {
+    node.kill_process();
+    node.command.splice(..0, ["env".into(), WITHOUT_FMA.into()]);
+    node.restart_process(&[])
+}
 
 #[test]
 fn fragments_with_equal_values_have_equal_function_results() {
     let workspace = Workspace::new();
     let mut cluster = workspace.start_cluster();
     cluster.nodes[0].run_sql("CREATE TABLE samples (x FLOAT8)").unwrap();
-    cluster.nodes[1].kill_process();
-    cluster.nodes[1].command.splice(..0, ["env".into(), WITHOUT_FMA.into()]);
-    let _process = cluster.nodes[1].restart_process(&[]);
+    let _process = restart_without_fma(&mut cluster.nodes[1]);
     for node in &cluster.nodes[..2] {
         node.run_sql("INSERT INTO samples SELECT n / 20000.0 FROM generate_series(1, 20000) n")
             .unwrap();
@@ -26,4 +30,20 @@ fn fragments_with_equal_values_have_equal_function_results() {
     assert_eq!(cluster.nodes[0].run_sql(&query).as_deref(), Ok("2,1"));
     let output = cluster.nodes[1].run_sql(&format!("BEGIN; {query}; COMMIT")).unwrap();
     assert!(output.lines().any(|line| line == "2,1"), "{output}");
+}
+
+/// Only glibc on a processor with FMA provides two different libraries.
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+#[test]
+#[should_panic(expected = "equal results are not confirmed")]
+fn known_bug_statements_on_two_libraries_have_different_function_results() {
+    let has_fma = is_x86_feature_detected!("fma") && is_x86_feature_detected!("avx2");
+    assert!(has_fma, "equal results are not confirmed: the processor has no FMA");
+    let workspace = Workspace::new();
+    let mut cluster = workspace.start_cluster();
+    let _process = restart_without_fma(&mut cluster.nodes[1]);
+    let query =
+        "SELECT sum(exp(n / 20000.0::float8)::text::numeric) FROM generate_series(1, 20000) n";
+    let [first, second] = [0, 1].map(|index| cluster.nodes[index].run_sql(query).unwrap());
+    assert_eq!(first, second, "equal results are not confirmed");
 }

@@ -51,6 +51,7 @@ mod stale_catalogs;
 mod statement_races;
 mod stored_metadata;
 mod system_tables;
+mod time_joins;
 mod transactions;
 mod view_barriers;
 mod voter_outages;

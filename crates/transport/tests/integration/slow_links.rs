@@ -100,6 +100,20 @@ async fn a_proxy_hides_neither_the_rate_nor_the_queue_of_a_link() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write waited")]
+async fn known_bug_write_waits_behind_a_transfer_through_a_transparent_proxy() {
+    let topology = Topology::generate(TopologyKind::Line, 3, 1).unwrap();
+    let mesh = TestMesh::start_with(topology, false).await;
+    mesh.network.add_proxy(NodeId(1));
+    mesh.network.make_proxies_transparent();
+    mesh.network.reset_link(NodeId(0), NodeId(1));
+    sleep(2 * SECOND).await;
+    run_slow_transfers(&mesh, 0.5, &[(0, 1)]).await;
+    let delay = measure_write_delay(&mesh).await;
+    assert!(delay < SECOND, "the write waited {delay:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_link_regains_its_rate_after_its_path_becomes_longer() {
     let mesh = start_slow_transfer(2.0, false).await;
     mesh.network.add_delay(NodeId(0), NodeId(1), SECOND / 5);
