@@ -7,11 +7,23 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(20);
 /// glibc's default is eight for each core. Work moves between threads, so each arena would grow to
 /// the size of the largest computation, and trimming does not shrink the top of a thread's arena.
 const MAX_ARENA_COUNT: libc::c_int = 2;
+/// Up to this memory limit, the freed blocks of up to 32 MiB that glibc keeps are a large share of it.
+const MAX_LOW_LIMIT_BYTES: usize = 512 << 20;
+/// Under such a limit, a block above the limit divided by this is unmapped as soon as it is freed.
+const MAPPING_THRESHOLD_DIVISOR: usize = 128;
 
 /// Call this before the first thread starts.
-pub fn configure_pages() {
+pub fn configure_pages(memory_limit_bytes: usize) {
     // SAFETY: `mallopt` takes no pointers, and no other thread allocates yet.
     unsafe { libc::mallopt(libc::M_ARENA_MAX, MAX_ARENA_COUNT) };
+    if memory_limit_bytes <= MAX_LOW_LIMIT_BYTES {
+        let threshold_bytes = (memory_limit_bytes / MAPPING_THRESHOLD_DIVISOR) as libc::c_int;
+        // SAFETY: as above.
+        unsafe {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, threshold_bytes);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 4 * threshold_bytes);
+        }
+    }
     map_code_with_huge_pages();
 }
 

@@ -16,6 +16,8 @@ use crate::weight::Weight;
 const TERMS_PER_CANCELLATION_CHECK: usize = 1 << 16;
 /// The allocator's header and rounding, or the least capacity of a vector.
 const VECTOR_OVERHEAD_BYTES: usize = 24;
+/// While a hash table grows, it has its old and its new slots, and each is partly empty.
+const HASH_SLOTS_PER_ENTRY: usize = 2 * GROWTH_FACTOR;
 
 /// Returns the product of `tables`, of which there is at least one, summed onto the variables that
 /// satisfy `is_kept`. The result and all intermediate tables are charged to `memory`.
@@ -219,7 +221,7 @@ fn sum_sparse<W: Weight>(
 
 /// The bytes of one entry of a hash table from `state_count` states to a `V`.
 fn estimate_key_bytes<V>(state_count: usize) -> usize {
-    GROWTH_FACTOR * size_of::<(Vec<u32>, V)>()
+    HASH_SLOTS_PER_ENTRY * size_of::<(Vec<u32>, V)>()
         + size_of::<u32>() * state_count
         + VECTOR_OVERHEAD_BYTES
 }

@@ -8,13 +8,14 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use crate::model::{Model, Variable, Variables};
+use crate::allocation::{Allocation, GROWTH_FACTOR};
+use crate::model::{Model, VARIABLE_BYTES, Variable, Variables};
 use crate::runs::{Run, create_factor_error, create_scope_error};
-use crate::table::{Indexes, Table};
+use crate::table::{Axes, Indexes, Table};
 use crate::weight::Weight;
 
 /// The memory charged for a row besides its states, and for a factor besides its rows.
-const ROW_BYTES: usize = 48;
+const ROW_BYTES: usize = GROWTH_FACTOR * size_of::<f64>();
 const FACTOR_BYTES: usize = 400;
 const RESERVATION_STEP_BYTES: usize = 16 << 10;
 
@@ -24,6 +25,7 @@ pub struct Loader {
     factor_indexes: HashMap<i64, usize>,
     byte_count: usize,
     reservation: Reservation,
+    memory: MemoryBudget,
 }
 
 #[derive(Default)]
@@ -43,6 +45,7 @@ impl Loader {
             factor_indexes,
             byte_count: 0,
             reservation: memory.create_reservation(),
+            memory: memory.clone(),
         }
     }
 
@@ -82,6 +85,7 @@ impl Loader {
             self.variables.find_index(name).unwrap_or_else(|| {
                 let variable =
                     Variable { name: name.into(), states: SmallVec::new(), meeting_rank: None };
+                self.byte_count += VARIABLE_BYTES + name.len();
                 self.variables.add_variable(variable)
             })
         };
@@ -105,7 +109,7 @@ impl Loader {
         precision: usize,
         evidence: &[(String, i32)],
     ) -> Result<Model<W>> {
-        let Self { mut variables, mut factors, .. } = self;
+        let Self { mut variables, mut factors, memory, .. } = self;
         factors.iter().try_for_each(FactorRows::check_duplicates)?;
         for variable in &mut variables.list {
             variable.states.sort_unstable();
@@ -131,8 +135,11 @@ impl Loader {
                 weights: SmallVec::from_slice(&[1.0]),
             });
         }
-        let factors = factors.iter().map(|rows| Arc::new(rows.build_table(&variables, precision)));
-        Ok(Model { factors: factors.collect(), variables })
+        let mut allocation = Allocation::new(&memory);
+        let factors = factors
+            .into_iter()
+            .map(|rows| rows.build_table(&variables, precision, &mut allocation).map(Arc::new));
+        Ok(Model { factors: factors.collect::<Result<_>>()?, variables })
     }
 }
 
@@ -178,7 +185,14 @@ impl FactorRows {
         }
     }
 
-    fn build_table<W: Weight>(&self, variables: &Variables, precision: usize) -> Table<W> {
+    fn build_table<W: Weight>(
+        &self,
+        variables: &Variables,
+        precision: usize,
+        allocation: &mut Allocation,
+    ) -> Result<Table<W>> {
+        let axes: Axes = self.scope.iter().map(|&variable| variables.get_axis(variable)).collect();
+        allocation.reserve_bytes(Table::<W>::estimate_entry_bytes(&axes, self.weights.len()))?;
         let find_state_index = |(state, &variable): (&i32, &u32)| {
             variables
                 .get_variable(variable)
@@ -192,10 +206,39 @@ impl FactorRows {
             let states = self.states[row * self.scope.len()..].iter().copied();
             W::from_double(weight, precision).assign_states(names.zip(states))
         };
-        Table::from_entries(
-            self.scope.iter().map(|&variable| variables.get_axis(variable)).collect(),
+        Ok(Table::from_entries(
+            axes,
             &state_indexes,
             self.weights.iter().enumerate().map(convert_weight),
-        )
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_types::SqlState;
+
+    use super::*;
+    use crate::max_weight::MaxWeight;
+    use crate::weight::FastWeight;
+
+    #[test]
+    fn empty_cells_and_variable_names_are_charged_to_the_budget() {
+        // A quarter of the cells have a row, and all 40,000 are allocated.
+        let cells = (0..200 * 200).filter(|cell| (cell / 200 + cell) % 4 == 0);
+        let states: SmallVec<_> = cells.flat_map(|cell| [cell / 200, cell % 200]).collect();
+        let long_name = "a".repeat(4 << 20);
+        for (name, limit_bytes, expected) in [
+            ("a", 4 << 20, Ok(())),
+            ("a", 1 << 20, Err(SqlState::OUT_OF_MEMORY)),
+            (&long_name, 4 << 20, Err(SqlState::OUT_OF_MEMORY)),
+        ] {
+            let (names, weights) = (vec![name, "b"].into(), vec![1.0; 10_000].into());
+            let run = Run { names, states: states.clone(), weights, ..Run::default() };
+            let mut loader = Loader::new(&MemoryBudget::new(limit_bytes));
+            let model = (loader.add_run(&run, &[]))
+                .and_then(|()| loader.build_model::<MaxWeight<FastWeight>>(128, &[]));
+            assert_eq!(model.map(drop).map_err(|error| error.state), expected);
+        }
     }
 }

@@ -12,6 +12,9 @@ use crate::allocation::{Allocation, GROWTH_FACTOR};
 use crate::table::{Axes, Axis, Table};
 use crate::weight::Weight;
 
+/// A variable's record, its index entry and the headers of its allocations.
+pub const VARIABLE_BYTES: usize = 160;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Variable {
     pub name: Text,
@@ -45,6 +48,8 @@ impl<W: Weight> Model<W> {
         import_variable: impl Fn(&Variable) -> Variable,
         memory: &MemoryBudget,
     ) -> Result<Self> {
+        let _reservation =
+            memory.reserve(models.clone().map(|model| model.estimate_bytes()).sum())?;
         let variables: Variables =
             models.clone().flat_map(|model| &model.variables.list).map(import_variable).collect();
         let factors = models.flat_map(|model| {
@@ -58,8 +63,6 @@ impl<W: Weight> Model<W> {
 
     /// Omits the bytes that the factors have reserved themselves.
     pub fn estimate_bytes(&self) -> usize {
-        /// A variable's record, its index entry and the headers of its allocations.
-        const VARIABLE_BYTES: usize = 160;
         let variable_bytes = (self.variables.list.iter()).map(|variable| {
             VARIABLE_BYTES + variable.name.len() + size_of_val(&variable.states[..])
         });

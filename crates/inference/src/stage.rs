@@ -163,6 +163,8 @@ impl RankContext {
                 MAX_RESIDUAL_ENTRIES,
             ));
         }
+        let encoding_bytes = ResidualUpdate::estimate_encoding_bytes(&forest.residual);
+        let _reservation = self.input.cache.memory.reserve(encoding_bytes)?;
         let residual_version =
             Version::from_content(&ResidualUpdate::encode_complete(&forest.residual));
         Ok(MergeStage { forest, residual_version })

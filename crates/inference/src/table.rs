@@ -79,16 +79,21 @@ impl<W: Weight> Table<W> {
     pub fn allocate_from_entries(
         axes: Axes,
         states: &[u32],
-        weights: Vec<W>,
+        mut weights: Vec<W>,
         mut allocation: Allocation,
     ) -> Result<Self> {
-        let cell_count = count_cells(&axes);
-        allocation.reserve_bytes(match is_sparse_shape(cell_count, weights.len()) {
-            true => size_of_val(states) + weights.capacity() * size_of::<W>(),
-            false => cell_count * size_of::<W>(),
-        })?;
+        weights.shrink_to_fit();
+        allocation.reserve_bytes(Self::estimate_entry_bytes(&axes, weights.len()))?;
         let reservation = allocation.into_reservation();
         Ok(Self { reservation, ..Self::from_entries(axes, states, weights) })
+    }
+
+    /// The bytes that [`Self::from_entries`] allocates, without the heap bytes of the weights.
+    pub fn estimate_entry_bytes(axes: &[Axis], entry_count: usize) -> usize {
+        match is_sparse_shape(count_cells(axes), entry_count) {
+            true => entry_count * (size_of::<u32>() * axes.len() + size_of::<W>()),
+            false => count_cells(axes) * size_of::<W>(),
+        }
     }
 
     pub fn copy_table(&self, memory: &MemoryBudget) -> Result<Self> {

@@ -174,6 +174,17 @@ impl ResidualUpdate {
         }
     }
 
+    /// The memory that [`Self::encode_complete`] and the serialization of its result take.
+    pub fn estimate_encoding_bytes<W: Weight>(residual: &Model<W>) -> usize {
+        /// A boxed mantissa with its depth, and their serialized bytes.
+        const ENCODED_WEIGHT_BYTES: usize = 96;
+        let entry_counts = residual.factors.iter().map(|factor| factor.weights.len());
+        let wide_bytes = entry_counts.clone().max().unwrap_or(0) * size_of::<WideWeight>();
+        let table_bytes =
+            entry_counts.map(|count| size_of::<WireTable>() + count * ENCODED_WEIGHT_BYTES);
+        wide_bytes + table_bytes.sum::<usize>()
+    }
+
     pub fn encode_complete<W: Weight>(residual: &Model<W>) -> Self {
         let rows: Vec<[Value; 3]> = residual.variables.list.iter().map(encode_variable).collect();
         Self::Complete {

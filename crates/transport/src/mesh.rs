@@ -285,6 +285,11 @@ impl Mesh {
         self.update_router(|router, _| router.set_shaping(is_enabled));
     }
 
+    /// Returns a new account that shares the node's memory limit.
+    pub fn open_memory_account(&self) -> MemoryBudget {
+        self.shared.router.lock().memory.open_account()
+    }
+
     /// Returns the memory of queued, incomplete and unread messages.
     pub fn get_message_bytes(&self) -> usize {
         self.shared.router.lock().memory.get_used_bytes()

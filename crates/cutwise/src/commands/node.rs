@@ -124,10 +124,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     initialize_logging(arguments.log_level);
     raise_file_limit();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    crate::pages::configure_pages();
+    crate::pages::configure_pages(choose_memory_limit(arguments.memory_limit_mib));
     #[cfg(target_os = "linux")]
     crate::process::prioritize_thread();
     run_async(serve_node(arguments))
+}
+
+fn choose_memory_limit(limit_mib: Option<usize>) -> usize {
+    limit_mib.map_or_else(choose_default_memory_limit, |mib| mib.saturating_mul(1 << 20))
 }
 
 async fn serve_node(arguments: Arguments) -> Result<()> {
@@ -149,9 +153,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
         authority_fingerprint: credentials.compute_authority_fingerprint(),
         cluster_id: definition.cluster_id,
         adopted_cluster_id: arguments.adopt_data_dir,
-        memory_limit_bytes: arguments
-            .memory_limit_mib
-            .map_or_else(choose_default_memory_limit, |mib| mib.saturating_mul(1 << 20)),
+        memory_limit_bytes: choose_memory_limit(arguments.memory_limit_mib),
         admission_limits: AdmissionLimits {
             max_query_count: arguments.max_queries.into(),
             guaranteed_queries_per_minute: arguments.guaranteed_query_rate,

@@ -153,6 +153,10 @@ impl Process {
         Self(command.stdout(Stdio::null()).env("CUTWISE_LOG_LEVEL", "error").spawn().unwrap())
     }
 
+    pub fn get_id(&self) -> u32 {
+        self.0.id()
+    }
+
     pub fn is_running(&mut self) -> bool {
         self.0.try_wait().unwrap().is_none()
     }

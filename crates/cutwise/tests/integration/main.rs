@@ -10,6 +10,8 @@ mod deep_statements;
 mod float_libraries;
 mod harness;
 mod lifecycle;
+#[cfg(target_os = "linux")]
+mod memory_limit;
 mod node_files;
 mod outcomes;
 mod protocol;
