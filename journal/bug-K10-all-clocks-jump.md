@@ -14,7 +14,7 @@ much early. Clocks that are wrong from the first start, or when the file is lost
 **Cost.** After an outage of over 7 days, expiry lags by its length until the file is removed.
 
 **Tests.** `jump_of_all_clocks_deletes_no_current_row_until_an_operator_confirms_it`, and for the rest
-`known_bug_small_jump_of_all_clocks_during_a_blackout_expires_rows_early`.
+a test that was expected to fail (since fixed: bug-rolling-restart-confirms-clock-jump.md).
 
 ## Second attempt: ask the nodes that kept running
 

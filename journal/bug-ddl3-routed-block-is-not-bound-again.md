@@ -1,7 +1,12 @@
-# A block with a routed write gets 40001 beside ADD COLUMN (open)
+# A block with a routed write failed with 40001 beside DDL
 
-- **Found by:** The third independent DDL tester, a model.
-- **Symptom:** A routed query or `UPDATE` aborts its block if a table that it reads gets a column meanwhile.
-- **Cause, from reading:** Only the client's node can bind again, and the home fails its transaction instead of asking for that.
-- **Fix:** None was attempted. The home could report an outdated binding as it reports `UnreadableHomes`.
-- **Test:** `known_bug_routed_block_fails_beside_an_added_column`.
+- **Found by:** The independent tester of the DDL fixes, a model.
+- **Symptom:** A block had written to another home. Its next statement failed 11 times beside 50 `ADD COLUMN` statements on a table that it
+  only read.
+- **Cause:** Only statements that ran on the connected node were bound again. The home failed its transaction, and the connected node
+  reported its own check of the catalog as an error.
+- **Fix:** The home answers `NewerCatalog` if the binding became outdated before any effect, and keeps its transaction. The connected node
+  binds again.
+- **Cost:** None.
+- **Test:** `ddl_conflicts::routed_block_is_bound_again_beside_an_added_column`, which failed before the fix. It counts the effects of
+  queries, updates and insertions after savepoints.
