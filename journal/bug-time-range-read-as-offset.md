@@ -5,5 +5,6 @@
 - **Cause:** The end of the range has the syntax of an offset from UTC.
 - **Fix:** `cutwise load` refuses it unless a zone has that offset. A file with a full day of ranges is therefore refused. A lone
   `04:00-05:00` is valid ISO 8601, and still loads.
+- **First attempt:** It missed ranges with seconds, as the independent tester of the fixes, a model, found. Offsets had seconds only before 1976.
 - **Cost:** None measured.
 - **Test:** `offset_that_cannot_be_applied_is_an_error` in the formats, which failed before the fix.

@@ -26,13 +26,19 @@ pub fn parse_zoned_text(text: &str, data_type: &DataType) -> Result<Value> {
 
 /// Whether `text` ends as `00:00-00:15` does, with a time that is the offset of no western zone.
 fn ends_with_time_range(text: &str) -> bool {
-    let parse_end = || {
-        let (start, end) = text.rsplit_once('-')?;
-        let (hours, minutes) = end.trim().split_once(':')?;
-        let time = (hours.parse::<u8>().ok()?, minutes.parse::<u8>().ok()?);
-        (start.matches(':').count() == 1).then_some(time)
+    /// The start of 1976. Earlier offsets could have any minutes and seconds.
+    const FIRST_REGULAR_TIME: i64 = 189_302_400_000_000;
+    let Some((start, end)) = text.rsplit_once('-').filter(|(start, _)| start.contains(':')) else {
+        return false;
     };
-    parse_end().is_some_and(|time| !matches!(time, (0..=12, 0) | (2..=9, 30)))
+    let fields: Option<Vec<u32>> =
+        end.trim().split([':', '.']).map(|field| field.parse().ok()).collect();
+    let is_historical = || {
+        let time = parse_value(start, &DataType::Timestamp).ok().and_then(|time| time.as_integer());
+        time.is_some_and(|time| time < FIRST_REGULAR_TIME)
+    };
+    fields.is_some_and(|fields| !matches!(fields[..], [_] | [0..=12, 0] | [2..=9, 30]))
+        && !is_historical()
 }
 
 fn has_nonzero_offset(time: &str) -> bool {

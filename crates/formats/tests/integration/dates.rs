@@ -89,12 +89,21 @@ fn offset_counts_east_of_utc_in_both_timestamp_types() {
 }
 
 #[test]
+fn historical_offset_is_not_a_range() {
+    for result in read_text("1970-01-01 00:00:00-00:44:30", DataType::Timestamp, None) {
+        assert_eq!(result.unwrap(), ["1970-01-01 00:44:30"]);
+    }
+}
+
+#[test]
 fn offset_that_cannot_be_applied_is_an_error() {
     for (text, data_type, expected) in [
         ("2025-04-03 14:00 CET+1", DataType::TimestampTz, "ambiguous"),
         ("1 Mar 2025 00:00-00:15", DataType::Timestamp, "range"),
         ("2025-03-01 06:30 - 06:45", DataType::TimestampTz, "range"),
         ("2025-03-01 12:00-13:00", DataType::TimestampTz, "range"),
+        ("2025-03-01 13:00:00-13:15:00", DataType::Timestamp, "range"),
+        ("2025-03-01 03:00:00 - 03:14:59", DataType::Timestamp, "range"),
         ("14:00:00+02", DataType::Time, "offset"),
         ("14:00:00 GMT+2", DataType::Time, "offset"),
     ] {
