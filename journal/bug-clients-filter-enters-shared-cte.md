@@ -9,8 +9,5 @@
 - **Cost:** A filter on a column that is computed by arithmetic or a fallible cast is applied after the CTE.
 - **Test:** `filters_on_computed_columns.slt`. Its first four queries failed in the tester's script before the fix.
 
-The independent tester of this fix, a model, found two variants. Both are open. In a plain subquery, or through a join key, such a filter
-splits the partition too (`known_bug_filter_on_a_computed_column_splits_a_window`). Keeping it above the projection in `push_filters` had no
-effect and was undone, because `inline_projections` has substituted `x` by then. That pass must keep such a definition instead.
-A CTE with two uses that is inlined still fails on the discarded row
-(`known_bug_filter_enters_a_cte_with_two_uses`), probably because `fence_copy` does not test the definition of `x`.
+The independent tester of this fix, a model, found two variants. They were fixed later: in [a plain subquery](bug-computed-filter-splits-window.md), and in
+[an inlined CTE with two uses](bug-filter-enters-twice-used-cte.md), whose fence did not test the definition of `x`.

@@ -14,4 +14,4 @@ that only PostgreSQL makes, such as `1 IN (1, a)` to `true` and `a || ''` to `a:
 **Cost:** None measured.
 
 **Test:** `crates/differential/tests/slt/simplified_group_keys.slt`. Before the fix, 6 of its statements differed from
-PostgreSQL on running nodes. `known_bug_group_key_in_an_inlined_operator` shows the remainder.
+PostgreSQL on running nodes. The remainder was [fixed later](bug-rewritten-group-keys.md).

@@ -12,6 +12,7 @@ use cutwise_types::{Error, Result, SqlState, TableId, TableSchema};
 use futures::{StreamExt, stream};
 
 use crate::activity::SharedReservation;
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::write_set::TableWrites;
 use crate::{Session, StatementResult};
 
@@ -45,6 +46,12 @@ impl Session {
         is_temporary: bool,
         source: Option<Plan>,
     ) -> Result<StatementResult> {
+        if source.is_some() && self.has_relation(&schema.name, is_temporary).await? {
+            return match if_not_exists {
+                true => Ok(StatementResult::from_tag("CREATE TABLE")),
+                false => Err(create_duplicate_error(&schema.name)),
+            };
+        }
         // The query runs first, because it may start the statement again.
         let batches = match source {
             Some(plan) => Some(match self.stream_source(&plan).await? {
@@ -73,10 +80,28 @@ impl Session {
         }
     }
 
+    /// Whether a new table cannot have `name`, in the newest catalog with the transaction's changes.
+    async fn has_relation(&mut self, name: &str, is_temporary: bool) -> Result<bool> {
+        if is_temporary {
+            return Ok(self.has_temporary_table(name));
+        }
+        if !self.get_catalog().has_relation(name) {
+            return Ok(false);
+        }
+        // The node may not have applied a `DROP` yet.
+        let base = self.node.catalog.refresh().await?;
+        let catalog =
+            base.preview_transaction(&self.transaction.writes.ddl, FIRST_PROVISIONAL_TABLE_ID)?;
+        Ok(catalog.has_relation(name))
+    }
+
+    fn has_temporary_table(&self, name: &str) -> bool {
+        self.list_temporary_tables().values().any(|table| table.schema.name == name)
+    }
+
     fn create_temporary_table(&mut self, schema: TableSchema) -> Result<Arc<TableSchema>> {
-        if self.list_temporary_tables().values().any(|table| table.schema.name == schema.name) {
-            let message = format!("relation \"{}\" already exists", schema.name);
-            return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
+        if self.has_temporary_table(&schema.name) {
+            return Err(create_duplicate_error(&schema.name));
         }
         let id = TableId(FIRST_TEMPORARY_TABLE_ID.0 + self.temporary_tables.created_count);
         self.temporary_tables.created_count += 1;
@@ -119,4 +144,8 @@ impl Session {
             _reservation,
         }))
     }
+}
+
+fn create_duplicate_error(name: &str) -> Error {
+    Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }

@@ -76,6 +76,12 @@ impl Expr {
         Self::call(Function::CheckLength, vec![self], data_type)
     }
 
+    /// Whether the expression contains a result of [`Self::mark_fallible`].
+    pub fn has_fallible_mark(&self) -> bool {
+        matches!(self.as_call(), Some((Function::CheckLength, [value])) if value.get_type() == self.get_type())
+            || self.get_arguments().iter().any(Self::has_fallible_mark)
+    }
+
     /// Applies [`Self::mark_fallible`] to the time in each call that fails at an end of the calendar.
     pub fn mark_calendar_overflows(self) -> Self {
         self.transform(&mut |mut part| {

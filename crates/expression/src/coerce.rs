@@ -138,6 +138,9 @@ pub fn is_wrapping_cast(source: &DataType, target: &DataType) -> bool {
     matches!((source, target), (SmallInt | Integer, Oid) | (Oid, Integer))
 }
 
+/// The limit of a declaration. A greater length identifies a catalog type, such as `regclass`.
+pub const MAX_VARCHAR_LENGTH: u64 = 10 << 20;
+
 /// The result type of `construct`, such as `UNION` or `CASE`. `None` is an unknown type.
 pub fn find_common_type<'a>(
     construct: &str,
@@ -147,7 +150,9 @@ pub fn find_common_type<'a>(
     let Some(mut common) = types.iter().copied().flatten().next() else {
         return Ok(DataType::Text);
     };
-    if types.iter().all(|&data_type| data_type == Some(common)) {
+    let is_catalog_type = *common != DataType::CATALOG_CHAR
+        && matches!(common, DataType::Varchar(Some(length)) if u64::from(*length) > MAX_VARCHAR_LENGTH);
+    if types.iter().all(|data_type| data_type.map_or(is_catalog_type, |known| known == common)) {
         return Ok(common.clone());
     }
     if types.contains(&Some(&DataType::Oid))

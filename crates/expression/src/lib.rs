@@ -20,7 +20,8 @@ mod vector;
 mod zoned;
 
 pub use coerce::{
-    Coercion, Operand, Resolver, can_coerce, find_common_type, is_identity_cast, is_wrapping_cast,
+    Coercion, MAX_VARCHAR_LENGTH, Operand, Resolver, can_coerce, find_common_type,
+    is_identity_cast, is_wrapping_cast,
 };
 pub use evaluate::{evaluate, evaluate_all, evaluate_constant, evaluate_predicate};
 pub use expr::{ColumnId, Expr, Field};

@@ -1,6 +1,8 @@
 //! Allocates the ids of one statement, and copies its plans. It bounds their growth, and refuses to
 //! copy a plan whose evaluations may differ.
 
+use std::collections::BTreeMap;
+
 use cutwise_algebra::{
     Agreement, ColumnAllocator, Plan, RelationId, SortKey, Window, WindowCall, WindowFunction,
     may_vary, pass_fields,
@@ -59,7 +61,16 @@ impl PlanFactory {
 
     /// Copies `plan` with new ids for the columns and relations that it defines.
     pub fn copy_plan(&mut self, plan: &Plan) -> Result<Plan> {
-        self.build_over_copy(plan, |_, copy| copy)
+        Ok(self.copy_plan_with_ids(plan)?.0)
+    }
+
+    /// As [`Self::copy_plan`], and also returns the new id of each column.
+    pub fn copy_plan_with_ids(
+        &mut self,
+        plan: &Plan,
+    ) -> Result<(Plan, BTreeMap<ColumnId, ColumnId>)> {
+        check_copyable(plan)?;
+        self.renew_ids(plan)
     }
 
     /// Returns `build(input)` with new ids. Fails if the rows of `input` may vary, in which case the
@@ -69,11 +80,9 @@ impl PlanFactory {
         input: &Plan,
         build: impl FnOnce(&mut Self, Plan) -> Plan,
     ) -> Result<Plan> {
-        if may_vary(input, Agreement::EqualRows) {
-            return Err(Error::internal("cannot copy a subplan whose evaluations may differ"));
-        }
+        check_copyable(input)?;
         let plan = build(self, input.clone());
-        self.renew_ids(&plan)
+        Ok(self.renew_ids(&plan)?.0)
     }
 
     /// Applies [`Self::extract_unordered_relation`] if copies of `plan` may violate `agreement`.
@@ -96,12 +105,13 @@ impl PlanFactory {
         if !matches!(value, Plan::Project { .. } | Plan::Aggregate(_)) {
             value = value.project(pass_fields(fields));
         }
-        Ok((id, self.renew_ids(&value)?))
+        Ok((id, self.renew_ids(&value)?.0))
     }
 
-    fn renew_ids(&mut self, plan: &Plan) -> Result<Plan> {
+    fn renew_ids(&mut self, plan: &Plan) -> Result<(Plan, BTreeMap<ColumnId, ColumnId>)> {
         self.record_copy(measure_size(plan))?;
-        Ok(self.columns.copy_plan(plan).0.rewrite_bottom_up(&mut |mut operator| {
+        let (copy, new_ids) = self.columns.copy_plan(plan);
+        let copy = copy.rewrite_bottom_up(&mut |mut operator| {
             let id = match &mut operator {
                 Plan::Let { id, .. } => id,
                 Plan::Recursive(recursive) => &mut recursive.id,
@@ -115,7 +125,8 @@ impl PlanFactory {
                 }
                 _ => descendant,
             })
-        }))
+        });
+        Ok((copy, new_ids))
     }
 
     /// Replaces `plan` with a reference that has its columns and its order. Returns the relation and
@@ -154,6 +165,13 @@ impl PlanFactory {
         let window = Window { input, partition_by, order_by, tie_breakers: Vec::new(), calls };
         apply_filters(Plan::Window(Box::new(window)), bounds.into_iter().flatten().collect())
     }
+}
+
+fn check_copyable(plan: &Plan) -> Result<()> {
+    if may_vary(plan, Agreement::EqualRows) {
+        return Err(Error::internal("cannot copy a subplan whose evaluations may differ"));
+    }
+    Ok(())
 }
 
 /// Returns `body` in the scope of `relation`, if there is one.

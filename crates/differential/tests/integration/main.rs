@@ -1,7 +1,6 @@
 //! Query results on in-process clusters. These tests need no PostgreSQL server.
 
 mod float_sums;
-mod known_bugs;
 
 use std::path::Path;
 

@@ -81,7 +81,7 @@ LANGUAGE internal;
 
 -- Returns each key column `x` of an index with its position `n`.
 CREATE FUNCTION _pg_expandarray(elements smallint[])
-RETURN concat('(', unnest(elements), ',', generate_subscripts(elements, 1), ')')::_pg_array_entry;
+RETURN concat('(', unnest(elements), ',', generate_series(1, cardinality(elements)), ')')::_pg_array_entry;
 
 CREATE FUNCTION _pg_array_entry_x(entry text)
 RETURN nullif(split_part(btrim(entry, '()'), ',', 1), '')::smallint;

@@ -151,8 +151,7 @@ async fn results_and_errors_do_not_depend_on_omitted_rows() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "hidden")]
-async fn known_bug_join_inside_a_view_casts_an_omitted_row() {
+async fn conditions_of_a_view_do_not_read_the_rows_that_an_inner_view_omits() {
     let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
     for statement in [
         "CREATE TABLE pairs AS SELECT unnest(ARRAY[1, 9]) AS number",
@@ -161,11 +160,27 @@ async fn known_bug_join_inside_a_view_casts_an_omitted_row() {
         "INSERT INTO people SELECT 9, 'south', 'hidden' FROM generate_series(1, 50)",
         "ANALYZE",
         "CREATE VIEW north AS SELECT id, note::int AS x FROM people JOIN regions ON name = region",
-        "CREATE VIEW joined AS SELECT north.* FROM north JOIN pairs ON number = x",
-        "CREATE ROLE clerk NOACCESS PASSWORD 'first'; GRANT SELECT ON joined TO clerk",
+        "CREATE VIEW notes AS SELECT id, note FROM people JOIN regions ON name = region",
+        "CREATE VIEW rare AS SELECT min(id) AS id, note FROM people GROUP BY note HAVING count(*) = 1",
+        "CREATE ROLE clerk NOACCESS PASSWORD 'first'",
     ] {
         cluster.run_sql(NodeId(0), statement).await.unwrap();
     }
     let mut session = cluster.get_node(NodeId(0)).unwrap().open_session("clerk");
-    assert_eq!(run_statement(&mut session, "TABLE joined").await, "[1|1]");
+    for query in [
+        "SELECT north.* FROM north JOIN pairs ON number = x",
+        "SELECT * FROM north INTERSECT SELECT number, number FROM pairs",
+        "SELECT * FROM north WHERE x = 1",
+        "SELECT * FROM north WHERE EXISTS (SELECT FROM pairs WHERE number = x)",
+        "SELECT id, number FROM notes JOIN pairs ON number = note::int",
+        "SELECT id, 1 AS x FROM notes WHERE note::int > 0",
+        "SELECT id, 1 AS x FROM rare WHERE note::int > 0",
+    ] {
+        let definition = format!(
+            "DROP VIEW IF EXISTS outer_view; CREATE VIEW outer_view AS {query};
+            GRANT SELECT ON outer_view TO clerk"
+        );
+        cluster.run_sql(NodeId(0), &definition).await.unwrap();
+        assert_eq!(run_statement(&mut session, "TABLE outer_view").await, "[1|1]", "{query}");
+    }
 }

@@ -153,3 +153,18 @@ async fn known_bug_insert_that_is_repeated_on_another_home_is_stored_twice() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_evaluates_only_the_defaults_of_omitted_columns() {
+    let cluster = start_cluster().await;
+    let mut session = cluster.open_session(NodeId(0));
+    session.run_sql("CREATE TABLE codes (id INT, code VARCHAR(1) DEFAULT 'long')").await.unwrap();
+    for (text, is_accepted) in
+        [("COPY codes FROM STDIN", true), ("COPY codes (id) FROM STDIN", false)]
+    {
+        let mut session = cluster.open_session(NodeId(0));
+        let commands = session.parse_commands(text.into()).await.unwrap();
+        let outcome = session.execute_command(&commands[0], &[], true).await;
+        assert_eq!(outcome.is_ok(), is_accepted, "{text}");
+    }
+}

@@ -6,7 +6,9 @@ use std::cmp::Ordering;
 use cutwise_algebra::{AggregateCall, AggregateFunction};
 use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
 use cutwise_types::simd::{map_slice, test_any};
-use cutwise_types::{Batch, Column, ColumnData, DataType, Result, find_set_indexes};
+use cutwise_types::{
+    Batch, Column, ColumnData, DataType, Result, find_set_indexes, is_negative_zero,
+};
 
 use super::Aggregator;
 use super::extremum::ExtremumAccumulator;
@@ -243,7 +245,10 @@ impl SumEvaluator<'_> {
         let factors = evaluate_all(factors, self.columns, chunk)?;
         let (groups, factors) = select_rows(groups, &factors, find_non_null_rows(&factors.columns));
         match [0, 1].map(|index| convert_to_doubles(&factors.columns[index].data)) {
-            [Some(left), Some(right)] => {
+            // A count times -0 is -0, which a sum of products cannot represent.
+            [Some(left), Some(right)]
+                if !test_any(&left, is_negative_zero) && !test_any(&right, is_negative_zero) =>
+            {
                 self.sums.add_products(&groups, self.group_count, &left, &right)
             }
             _ => Ok(false),

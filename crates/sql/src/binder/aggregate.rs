@@ -5,6 +5,7 @@ use cutwise_algebra::{AggregateCall, AggregateFunction, SortKey};
 use cutwise_expression::{Coercion, Expr, Finalizer, Function, TextFunction, fold_constants};
 use cutwise_types::{DataType, Error, Result, SqlState};
 
+use super::catalog_type::{reject_name_order, strip_declared_modifiers};
 use super::comparison::list_row_elements;
 use super::function::Call;
 use super::scope::Clause;
@@ -208,6 +209,9 @@ impl Binder<'_> {
                 elements @ [_, _, ..] if call.name == "count" => self.encode_row(elements)?.into(),
                 _ => self.bind_operand(argument)?,
             };
+            if let ("min" | "max", Some(data_type)) = (call.name.as_str(), operand.get_type()) {
+                reject_name_order(&call.name, data_type)?;
+            }
             template.arguments.push(if is_ordered_set {
                 let is_array = matches!(operand.get_type(), Some(DataType::Array(_)));
                 let data_type =
@@ -253,7 +257,7 @@ fn lower_primitive(
     {
         key.expr = key.expr.clone().cast_to(DataType::Double);
     }
-    let get_type = |expr: &Expr| expr.get_type().strip_modifiers();
+    let get_type = |expr: &Expr| strip_declared_modifiers(expr.get_type());
     let types: Vec<DataType> = call.arguments.iter().map(get_type).collect();
     let key_types: Vec<DataType> = call.order_by.iter().map(|key| get_type(&key.expr)).collect();
     call.data_type = match (call.function, &types[..], &key_types[..]) {

@@ -4,12 +4,15 @@
 //! in a `VARCHAR` whose length identifies the type and is too large for a declaration. The binder
 //! converts a name to its OID where a cast, a comparison or a function needs that.
 
-use cutwise_expression::{Coercion, Expr, Operand, Resolver, evaluate_constant};
+use cutwise_algebra::{AggregateFunction, Plan, SortKey};
+use cutwise_expression::{
+    Coercion, Expr, MAX_VARCHAR_LENGTH, Operand, Resolver, evaluate_constant,
+};
 use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, SqlState, Text, Value};
 use sqlparser::ast;
 
 use super::Binder;
-use super::data_type::{MAX_VARCHAR_LENGTH, bind_data_type};
+use super::data_type::bind_data_type;
 use super::naming::{get_catalog_object_name, split_object_name};
 use crate::parser::{parse_data_type, parse_object_name};
 use crate::predicate::{build_coalesce, count_nodes};
@@ -89,8 +92,33 @@ pub fn format_type_name(data_type: &DataType) -> String {
     }
 }
 
+/// Whether `data_type` is a type such as `regclass`, or an array of one.
+pub fn has_object_names(data_type: &DataType) -> bool {
+    get_named_kind(data_type.get_element_type().unwrap_or(data_type)).is_some()
+}
+
+/// Returns the type in which a function returns its argument of `data_type`.
+pub fn strip_declared_modifiers(data_type: &DataType) -> DataType {
+    if has_object_names(data_type) { data_type.clone() } else { data_type.strip_modifiers() }
+}
+
+/// Fails if `construct` would order a value of `data_type` by its name instead of its OID.
+pub fn reject_name_order(construct: &str, data_type: &DataType) -> Result<()> {
+    if has_object_names(data_type) {
+        let name = format_type_name(data_type.get_element_type().unwrap_or(data_type));
+        return Err(Error::unsupported(format_args!(
+            "{construct} of {name} values without a cast to oid or text"
+        )));
+    }
+    Ok(())
+}
+
 fn get_object_kind(operand: &Operand) -> Option<ObjectKind> {
-    match CatalogType::from_data_type(operand.get_type()?)? {
+    get_named_kind(operand.get_type()?)
+}
+
+fn get_named_kind(data_type: &DataType) -> Option<ObjectKind> {
+    match CatalogType::from_data_type(data_type)? {
         CatalogType::ObjectName(kind) => Some(kind),
         _ => None,
     }
@@ -211,6 +239,10 @@ impl Binder<'_> {
         let is_plain_text = |operand: &Operand| {
             operand.get_type().is_some_and(DataType::is_text) && get_object_kind(operand).is_none()
         };
+        if matches!(operator, "greatest" | "least") {
+            let mut types = operands.iter().filter_map(Operand::get_type);
+            return types.try_for_each(|data_type| reject_name_order(operator, data_type));
+        }
         if !COMPARISONS.contains(&operator) || operands.iter().any(is_plain_text) {
             return Ok(());
         }
@@ -221,6 +253,36 @@ impl Binder<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Replaces each sort key of `plan` that has a type such as `regclass` with its OID.
+    pub(super) fn sort_names_by_oid(&mut self, plan: &mut Plan) -> Result<()> {
+        let keys: Vec<&mut SortKey> = match plan {
+            Plan::Sort { keys, .. } => keys.iter_mut().collect(),
+            Plan::Window(window) => {
+                window.order_by.iter_mut().chain(&mut window.tie_breakers).collect()
+            }
+            Plan::Aggregate(aggregate) => {
+                let mut keys = Vec::new();
+                for (_, call) in &mut aggregate.calls {
+                    if let (AggregateFunction::Mode | AggregateFunction::PercentileDisc, [key]) =
+                        (call.function, &call.order_by[..])
+                    {
+                        reject_name_order("an ordered-set aggregate", key.expr.get_type())?;
+                    }
+                    keys.extend(&mut call.order_by);
+                }
+                keys
+            }
+            _ => Vec::new(),
+        };
+        for key in keys {
+            match get_named_kind(key.expr.get_type()) {
+                Some(kind) => key.expr = self.convert_to_oid(key.expr.clone(), kind)?,
+                None => reject_name_order("sorting arrays", key.expr.get_type())?,
+            }
+        }
+        plan.list_children_mut().into_iter().try_for_each(|child| self.sort_names_by_oid(child))
     }
 
     /// As in PostgreSQL, the name of an unknown OID is its number.

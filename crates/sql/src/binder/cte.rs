@@ -3,18 +3,21 @@
 //! A CTE is copied to each use, so that predicates and aggregates can move into it. One that is
 //! recursive or `MATERIALIZED`, or whose copies might differ, is evaluated once.
 
+use std::collections::BTreeMap;
+
 use cutwise_algebra::{Agreement, Plan, RelationId, may_vary};
-use cutwise_expression::{Expr, Function};
+use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Error, Result, SqlState};
 use itertools::Itertools;
 use sqlparser::ast;
 
 use super::Binder;
+use super::fence::requires_valid_values;
 use super::query::BoundQuery;
 use super::recursion::create_recursion_error;
 use super::scope::Relation;
 use crate::parser::fold_identifier;
-use crate::predicate::{ColumnSet, references_only};
+use crate::predicate::ColumnSet;
 use crate::properties::{get_column_set, is_correlated};
 
 /// No identifier contains this character.
@@ -34,8 +37,8 @@ pub enum CteKind {
     /// A name that `WITH RECURSIVE` makes visible before its definition is bound.
     #[default]
     Unbound,
-    /// With the columns of each copy, unless the CTE is `NOT MATERIALIZED`.
-    Copied(Option<Vec<ColumnSet>>),
+    /// With its copies, unless the CTE is `NOT MATERIALIZED`.
+    Copied(Option<Copies>),
     /// The definition, which is evaluated once.
     Shared(RelationId, Plan),
     /// As `Shared`, but not even a single use is replaced with the definition, so no expression of
@@ -43,6 +46,38 @@ pub enum CteKind {
     Materialized(RelationId, Plan),
     /// The rows of the previous iteration, with the level count at their only reference.
     WorkingTable(Option<usize>),
+}
+
+#[derive(Default)]
+pub struct Copies {
+    use_count: usize,
+    /// The columns of each copy, by the least of them. A copy of another CTE can contain a copy too.
+    columns: BTreeMap<ColumnId, ColumnSet>,
+}
+
+impl Copies {
+    fn add_copy(&mut self, columns: ColumnSet) {
+        self.columns.extend(columns.first().copied().map(|id| (id, columns)));
+    }
+
+    /// Adds the copies inside a plan that was copied with `new_ids`.
+    fn add_nested_copies(&mut self, new_ids: &BTreeMap<ColumnId, ColumnId>) {
+        let nested = self.columns.values().filter_map(|columns| {
+            columns.iter().map(|id| new_ids.get(id).copied()).collect::<Option<ColumnSet>>()
+        });
+        for columns in nested.collect_vec() {
+            self.add_copy(columns);
+        }
+    }
+
+    /// Whether `operator` is the lowest one that outputs all columns of a copy.
+    fn has_root(&self, operator: &Plan) -> bool {
+        let columns = get_column_set(operator);
+        columns.iter().filter_map(|id| self.columns.get(id)).any(|copy| {
+            let mut inputs = operator.list_children().into_iter();
+            copy.is_subset(&columns) && !inputs.any(|input| copy.is_subset(&get_column_set(input)))
+        })
+    }
 }
 
 impl Binder<'_> {
@@ -84,7 +119,7 @@ impl Binder<'_> {
         let is_expensive = |operator: &Plan| {
             matches!(operator, Plan::Recursive(_) | Plan::Marginals(_) | Plan::Window(_))
         };
-        let mut kind = CteKind::Copied(materialized.is_none().then(Vec::new));
+        let mut kind = CteKind::Copied(materialized.is_none().then(Copies::default));
         if *materialized == Some(ast::CteAsMaterialized::Materialized) {
             let (id, value) = self.factory.extract_relation(&mut plan)?;
             kind = CteKind::Materialized(id, value);
@@ -114,12 +149,10 @@ impl Binder<'_> {
             let (id, mut value, max_inlined_count) = match cte.kind {
                 CteKind::Shared(id, value) => (id, value, 1),
                 CteKind::Materialized(id, value) => (id, value, 0),
-                CteKind::Copied(Some(copies))
-                    if copies.len() > 1 && outputs_join_rows(&cte.plan) =>
-                {
-                    for columns in &copies {
-                        plan = self.fence_copy(plan, columns)?;
-                    }
+                // PostgreSQL materializes a CTE with several uses.
+                CteKind::Copied(Some(copies)) if copies.use_count > 1 => {
+                    let is_copy = |operator: &Plan| copies.has_root(operator);
+                    plan = self.factory.fence_subqueries(plan, &is_copy, requires_valid_values)?;
                     continue;
                 }
                 _ => continue,
@@ -140,23 +173,6 @@ impl Binder<'_> {
         Ok(plan)
     }
 
-    /// PostgreSQL materializes a CTE with several uses. So if a condition of `plan` relies on the
-    /// validity of the values in one copy's `columns`, this keeps it out of that copy.
-    fn fence_copy(&mut self, mut plan: Plan, columns: &ColumnSet) -> Result<Plan> {
-        let has_unsafe_condition = plan.contains_operator(&|operator| {
-            matches!(operator, Plan::Filter { .. } | Plan::Join(_))
-                && operator
-                    .list_expressions()
-                    .iter()
-                    .any(|expr| requires_valid_values(expr, columns))
-        });
-        if has_unsafe_condition && let Some(copy) = find_definition(&mut plan, columns) {
-            let (id, value) = self.factory.extract_relation(copy)?;
-            *copy = Plan::Let { id, value: Box::new(value), body: Box::new(std::mem::take(copy)) };
-        }
-        Ok(plan)
-    }
-
     pub(super) fn bind_cte_reference(&mut self, name: &str) -> Result<Option<Relation>> {
         let Some(index) = self.ctes.iter().rposition(|cte| cte.name == name) else {
             return Ok(None);
@@ -173,40 +189,20 @@ impl Binder<'_> {
             CteKind::WorkingTable(level_count) => *level_count = Some(self.levels.len()),
             _ => {}
         }
-        let copy = self.factory.copy_plan(&cte.plan)?;
+        let (copy, new_ids) = self.factory.copy_plan_with_ids(&cte.plan)?;
         if let CteKind::Copied(Some(copies)) = &mut cte.kind {
-            copies.push(get_column_set(&copy));
+            copies.use_count += 1;
+            copies.add_copy(get_column_set(&copy));
         }
-        Ok(Some(Relation::new(copy, Some(name), &cte.column_names)))
-    }
-}
-
-fn outputs_join_rows(plan: &Plan) -> bool {
-    match plan {
-        Plan::Project { input, .. } | Plan::Filter { input, .. } | Plan::Sort { input, .. } => {
-            outputs_join_rows(input)
+        for (other_index, other) in self.ctes.iter_mut().enumerate() {
+            if other_index != index
+                && let CteKind::Copied(Some(copies)) = &mut other.kind
+            {
+                copies.add_nested_copies(&new_ids);
+            }
         }
-        _ => matches!(plan, Plan::Join(_)),
-    }
-}
-
-/// Whether `expr` parses, or divides by, a value that it computes from `columns` alone.
-fn requires_valid_values(expr: &Expr, columns: &ColumnSet) -> bool {
-    let operand = match expr.as_call() {
-        Some((Function::Divide | Function::Modulo, [_, divisor])) => Some(divisor),
-        Some((_, [text, ..])) if text.get_type().is_text() && expr.can_fail() => Some(text),
-        _ => None,
-    };
-    operand.is_some_and(|operand| !operand.is_constant() && references_only(expr, columns))
-        || expr.get_arguments().iter().any(|argument| requires_valid_values(argument, columns))
-}
-
-/// Returns the lowest operator that outputs all of `columns`.
-fn find_definition<'a>(plan: &'a mut Plan, columns: &ColumnSet) -> Option<&'a mut Plan> {
-    let outputs_columns = |operator: &Plan| columns.is_subset(&get_column_set(operator));
-    match plan.list_children().iter().position(|child| child.contains_operator(&outputs_columns)) {
-        Some(index) => find_definition(plan.list_children_mut().swap_remove(index), columns),
-        None => outputs_columns(plan).then_some(plan),
+        self.track_copied_vectors(index, &copy);
+        Ok(Some(Relation::new(copy, Some(name), &self.ctes[index].column_names)))
     }
 }
 

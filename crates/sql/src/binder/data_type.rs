@@ -1,12 +1,12 @@
 //! Type names.
 
+use cutwise_expression::MAX_VARCHAR_LENGTH;
 use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength, ExactNumberInfo, TimezoneInfo};
 
 use super::naming::{get_catalog_object_name, get_unqualified_name};
 
 const MAX_NUMERIC_PRECISION: u64 = 1000;
-pub const MAX_VARCHAR_LENGTH: u64 = 10 << 20;
 
 pub fn bind_data_type(syntax: &ast::DataType) -> Result<DataType> {
     use ast::DataType as Syntax;

@@ -1,6 +1,7 @@
 //! Definitions of tables.
 
 use cutwise_algebra::Plan;
+use cutwise_expression::MAX_VARCHAR_LENGTH;
 use cutwise_types::{
     ColumnSchema, DataType, Error, ForeignKey, Interval, NodeSet, Result, Retention, SqlState,
     TableId, TableSchema, TimeZone, format_value, parse_value, quote_literal,
@@ -8,7 +9,8 @@ use cutwise_types::{
 use itertools::Itertools;
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
-use super::data_type::{MAX_VARCHAR_LENGTH, bind_data_type};
+use super::catalog_type::{format_type_name, has_object_names};
+use super::data_type::bind_data_type;
 use super::naming::{get_unqualified_name, split_object_name};
 use super::select::MAX_COLUMN_COUNT;
 use super::table::{find_column_index, find_column_indexes, reject_duplicate_names};
@@ -48,7 +50,6 @@ fn parse_retention(text: &str) -> Result<Option<Interval>> {
 fn choose_stored_type(data_type: &DataType) -> DataType {
     match data_type {
         DataType::Array(element_type) => choose_stored_type(element_type).to_array(),
-        DataType::Oid => DataType::BigInt,
         DataType::Varchar(Some(length)) if u64::from(*length) > MAX_VARCHAR_LENGTH => {
             DataType::Text
         }
@@ -144,6 +145,13 @@ impl Binder<'_> {
         let query = self.bind_result_query(query)?;
         for OutputColumn { name, data_type } in query.columns {
             check_column_name(&name)?;
+            let element_type = data_type.get_element_type().unwrap_or(&data_type);
+            if *element_type == DataType::Oid || has_object_names(element_type) {
+                return Err(Error::unsupported(format_args!(
+                    "storing column \"{name}\" of type {} without a cast to bigint or text",
+                    format_type_name(element_type)
+                )));
+            }
             let data_type = choose_stored_type(&data_type);
             schema.columns.push(ColumnSchema {
                 name,

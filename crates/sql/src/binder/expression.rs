@@ -101,7 +101,7 @@ impl Binder<'_> {
                 self.infer_parameter_type(argument, data_type);
             }
         }
-        self.resolver.resolve_call(name, operands)
+        self.adjust_vector_call(name, self.resolver.resolve_call(name, operands)?)
     }
 
     /// Copies an operand that a construct evaluates more than once.
@@ -330,7 +330,11 @@ impl Binder<'_> {
             return self.select_field(array, &fold_identifier(field));
         }
         let mut bind_index = |index: Option<&ast::Expr>, default: i32| match index {
-            Some(index) => self.bind_coerced(index, &DataType::Integer, Coercion::Assignment),
+            Some(index) => {
+                let subscript =
+                    self.bind_coerced(index, &DataType::Integer, Coercion::Assignment)?;
+                self.convert_to_position(&array, subscript)
+            }
             None => Ok(build_integer(default.into())),
         };
         match chain {

@@ -10,12 +10,12 @@ use sqlparser::ast;
 
 use super::comparison::{list_row_elements, match_keyword_call};
 use super::expression::strip_parentheses;
+use super::key_rewrites::rewrite_for_matching;
 use super::literal::build_integer;
 use super::scope::{Clause, Level};
 use super::select::{OutputItem, find_output_item};
 use super::spelling::{
-    add_marker, are_equal_when_simplified, are_equal_without_markers, is_written_constant,
-    remove_markers, remove_root_markers, simplify_to_literal,
+    add_marker, are_equal_without_markers, is_written_constant, remove_markers, remove_root_markers,
 };
 use super::{Binder, reject_features};
 use crate::parser::{create_limit_error, fold_identifier};
@@ -243,10 +243,15 @@ impl Binder<'_> {
         let input_columns = get_column_set(&input);
         let dependent_columns = self.list_dependent_fields(&grouping).map(|field| field.id);
         let unavailable_columns = &input_columns - &dependent_columns.collect();
+        let rewritten_keys = (grouping.sets.len() > 1).then(|| {
+            let keys = group_by.iter().zip(&grouping.item_indexes);
+            let keys = keys.sorted_by_key(|(_, item_index)| item_index.unwrap_or(usize::MAX));
+            keys.map(|((id, key), _)| (*id, rewrite_for_matching(key))).collect_vec()
+        });
         let keys = GroupKeys {
             keys: &group_by,
             unavailable_columns: &unavailable_columns,
-            has_several_sets: grouping.sets.len() > 1,
+            rewritten_keys: rewritten_keys.as_deref(),
         };
         let ungrouped_columns =
             &replace_keys(keys, &mut outputs, self.get_level()) & &input_columns;
@@ -255,7 +260,11 @@ impl Binder<'_> {
         let dependents = dependents.collect::<Result<Vec<_>>>()?;
         let mut dependents = self.factory.assign_ids(dependents);
         if !dependents.is_empty() {
-            replace_keys(GroupKeys { keys: &dependents, ..keys }, &mut outputs, self.get_level());
+            replace_keys(
+                GroupKeys { keys: &dependents, rewritten_keys: None, ..keys },
+                &mut outputs,
+                self.get_level(),
+            );
         }
         group_by.iter_mut().for_each(|(_, key)| remove_markers(key));
         for (_, column) in &mut dependents {
@@ -406,13 +415,30 @@ struct GroupKeys<'a> {
     keys: &'a [(ColumnId, Expr)],
     /// The input columns that no expression may read after grouping.
     unavailable_columns: &'a ColumnSet,
-    has_several_sets: bool,
+    /// With several sets, the keys in the form and the order in which PostgreSQL looks for them.
+    rewritten_keys: Option<&'a [(ColumnId, Expr)]>,
 }
 
 impl GroupKeys<'_> {
     fn find_column(self, is_match: impl Fn(&Expr) -> bool) -> Option<Expr> {
         let (id, key) = self.keys.iter().find(|(_, key)| is_match(key))?;
         Some(Expr::column(*id, key.get_type().clone()))
+    }
+
+    /// As [`Self::replace_in`], after PostgreSQL's rewrites unless they hide a key that `expr` needs.
+    fn replace_after_rewrites(self, expr: &mut Expr, is_in_subquery: bool) {
+        let Some(keys) = self.rewritten_keys.filter(|_| !is_in_subquery) else {
+            return self.replace_in(expr, is_in_subquery);
+        };
+        let mut rewritten = rewrite_for_matching(expr);
+        self.replace_in(expr, false);
+        // An ungrouped column is an error even if a rewrite removes it.
+        if (&expr.get_columns() & self.unavailable_columns).is_subset(&rewritten.get_columns()) {
+            Self { keys, ..self }.replace_in(&mut rewritten, false);
+            if !references_any(&rewritten, self.unavailable_columns) {
+                *expr = rewritten;
+            }
+        }
     }
 
     /// Replaces the keys in `expr` with their columns, and removes its markers.
@@ -424,18 +450,8 @@ impl GroupKeys<'_> {
             Expr::Column(_) => true,
             _ => !is_in_subquery && !is_written_constant(expr),
         };
-        if can_be_key
-            && let Some(column) = (self.find_column(|key| key == expr)).or_else(|| {
-                self.find_column(|key| {
-                    self.has_several_sets && are_equal_when_simplified(key, expr)
-                })
-            })
-        {
-            *expr = self
-                .has_several_sets
-                .then(|| simplify_to_literal(expr))
-                .flatten()
-                .unwrap_or(column);
+        if can_be_key && let Some(column) = self.find_column(|key| key == expr) {
+            *expr = column;
             return;
         }
         let equivalent_column = self.find_column(|key| are_equal_without_markers(key, expr));
@@ -456,7 +472,7 @@ impl GroupKeys<'_> {
 fn replace_keys(keys: GroupKeys, outputs: &mut [&mut Expr], level: &mut Level) -> ColumnSet {
     let mut columns = ColumnSet::new();
     let mut rewrite = |expr: &mut Expr, is_in_subquery: bool| {
-        keys.replace_in(expr, is_in_subquery);
+        keys.replace_after_rewrites(expr, is_in_subquery);
         columns.extend(expr.get_columns());
     };
     // A whole output or window key is its group key, even if that simplifies to a literal.

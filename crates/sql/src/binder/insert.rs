@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::Plan;
 use cutwise_expression::{Coercion, Expr, Operand, evaluate_constant, fold_constants};
-use cutwise_types::{ColumnSchema, Error, Result, SqlState, TableSchema, TimeZone};
+use cutwise_types::{ColumnSchema, Error, Result, SqlState, TableSchema, TimeZone, Value};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -15,7 +15,7 @@ use super::table::{HOME_COLUMN_NAME, create_home_column, find_column_indexes};
 use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::{
     Copy, CopySource, fold_identifier, match_plain_values, parse_expression, parse_query,
-    quote_identifier,
+    quote_identifier, truncate_name,
 };
 use crate::{CopyIn, Insert, OnConflict, Privilege, Statement};
 
@@ -224,8 +224,16 @@ impl Binder<'_> {
                     .eq(table.primary_key.iter().sorted())
             }
             Some(ast::ConflictTarget::OnConstraint(name)) => {
-                !table.primary_key.is_empty()
-                    && get_unqualified_name(name)? == format!("{}_pkey", table.name)
+                let (name, key_name) =
+                    (get_unqualified_name(name)?, format!("{}_pkey", table.name));
+                if table.primary_key.is_empty() || name != truncate_name(&key_name) {
+                    let message = format!(
+                        "constraint \"{name}\" for table \"{}\" does not exist; a primary key is always named \"{key_name}\"",
+                        table.name
+                    );
+                    return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+                }
+                true
             }
         };
         if !is_primary_key {
@@ -269,8 +277,12 @@ impl Binder<'_> {
                     true => list_target_columns(&add_home_column(&table), &names)?,
                     false => list_target_columns(&table, &names)?,
                 };
-                let default_row =
-                    self.bind_default_row(&table)?.iter().map(evaluate_constant).try_collect()?;
+                let mut default_row = vec![Value::Null; table.columns.len()];
+                for (index, column) in table.columns.iter().enumerate() {
+                    if !column_indexes.contains(&index) {
+                        default_row[index] = evaluate_constant(&self.bind_default(column)?)?;
+                    }
+                }
                 return Ok(Statement::CopyIn(CopyIn {
                     table,
                     column_indexes,

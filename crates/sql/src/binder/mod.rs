@@ -11,12 +11,15 @@ mod definition;
 mod earlier_columns;
 mod expression;
 mod factor_model;
+mod fence;
 mod from;
 mod function;
 mod grouping;
 mod in_list;
+mod index_vector;
 mod inference;
 mod insert;
+mod key_rewrites;
 mod literal;
 mod modification;
 mod naming;
@@ -128,6 +131,8 @@ struct Binder<'a> {
     visible_column_counts: BTreeMap<String, usize>,
     /// A view reads its relations with the privileges of the administrator who created it.
     is_in_view: bool,
+    /// The columns whose first subscript is 0, if they are arrays.
+    vector_columns: crate::predicate::ColumnSet,
     /// Whether the text that is being bound is stored, and so has no parameters.
     is_in_definition: bool,
     reads_temporary_table: bool,
@@ -156,6 +161,7 @@ impl<'a> Binder<'a> {
             column_counts: BTreeMap::new(),
             visible_column_counts: BTreeMap::new(),
             is_in_view: false,
+            vector_columns: Default::default(),
             is_in_definition: false,
             reads_temporary_table: false,
             is_in_factor_model: false,
@@ -205,7 +211,8 @@ impl<'a> Binder<'a> {
         {
             return Ok(plan);
         }
-        let plan = self.barrier.mark_calendar_overflows(check_depth(plan)?);
+        let mut plan = self.barrier.mark_calendar_overflows(check_depth(plan)?);
+        self.sort_names_by_oid(&mut plan)?;
         normalize_plan(plan, &mut self.factory, &self.not_null, self.context)
     }
 }

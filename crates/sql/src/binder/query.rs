@@ -10,7 +10,7 @@ use super::scope::{Clause, Relation, Scope};
 use super::select::OutputItem;
 use super::{Binder, check_depth, create_syntax_error};
 use crate::OutputColumn;
-use crate::plan_factory::{Ranking, bind_relation};
+use crate::plan_factory::Ranking;
 use crate::properties::is_correlated;
 
 pub struct BoundQuery {
@@ -71,14 +71,14 @@ impl Binder<'_> {
                 false => binder.bind_ordering(&clauses)?,
             };
             let mut bound = binder.bind_query_body(clauses.body, ordering)?;
+            binder.track_vectors(&bound.plan);
             if binder.is_describing() {
                 binder.bind_ordering(&clauses)?;
             }
             if ordering.is_fence
                 && (!is_correlated(&bound.plan) || may_vary(&bound.plan, Agreement::IdenticalRows))
             {
-                let relation = binder.factory.extract_relation(&mut bound.plan)?;
-                bound.plan = bind_relation(Some(relation), bound.plan);
+                bound.plan = binder.factory.fence_plan(bound.plan)?;
             }
             bound.plan = check_depth(binder.close_ctes(first_cte_index, bound.plan)?)?;
             Ok(bound)

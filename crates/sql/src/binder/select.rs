@@ -1,7 +1,9 @@
 //! `SELECT`. Its clauses are first all bound over the `FROM` columns, and then turned into
 //! operators in SQL's order of evaluation.
 
-use cutwise_algebra::{Plan, SortKey};
+use std::collections::BTreeMap;
+
+use cutwise_algebra::{Plan, SortKey, has_distinguishable_equal_values};
 use cutwise_expression::{Expr, Operand};
 use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast;
@@ -62,6 +64,25 @@ impl Output<'_> {
             .chain(self.sort_keys.iter_mut().map(|key| &mut key.expr))
             .chain(&mut self.distinct_keys)
     }
+
+    /// Marks the partition keys of `windows` inside computed outputs, if equal keys can be
+    /// distinguished. An outer filter on such an output then cannot remove a part of a partition.
+    fn mark_partition_keys(&mut self, windows: &[Plan]) {
+        let mut keys = BTreeMap::new();
+        for operator in windows {
+            let Plan::Window(window) = operator else { continue };
+            let exprs = window.partition_by.iter();
+            let exprs = exprs.filter(|key| has_distinguishable_equal_values(key.get_type()));
+            keys.extend(
+                exprs.filter_map(|key| Some((key.as_column()?, key.clone().mark_fallible()))),
+            );
+        }
+        for expr in
+            self.list_expressions().filter(|expr| !keys.is_empty() && expr.as_call().is_some())
+        {
+            *expr = expr.clone().substitute_columns(&|id| keys.get(&id).cloned());
+        }
+    }
 }
 
 impl Binder<'_> {
@@ -94,6 +115,7 @@ impl Binder<'_> {
             if let Some(predicate) = output.having.take() {
                 plan = binder.apply_predicate(plan, predicate)?;
             }
+            output.mark_partition_keys(&binder.get_level().windows);
             plan = binder.apply_windows(plan)?;
             let is_distinct = select.distinct == Some(ast::Distinct::Distinct);
             plan = binder.apply_output(plan, &mut output, is_distinct)?;

@@ -73,7 +73,12 @@ impl Binder<'_> {
     ) -> Result<BoundQuery> {
         let types = find_common_types(&operator.to_string(), &left, &right)?;
         let names = left.names.clone();
-        let (left, right) = (self.coerce_query(left, &types)?, self.coerce_query(right, &types)?);
+        let (mut left, mut right) =
+            (self.coerce_query(left, &types)?, self.coerce_query(right, &types)?);
+        if *operator != SetOperator::Union && !self.is_in_factor_model {
+            left = self.factory.fence_set_operand(left)?;
+            right = self.factory.fence_set_operand(right)?;
+        }
         let is_intersection = *operator == SetOperator::Intersect;
         let plan = match operator {
             SetOperator::Union => {

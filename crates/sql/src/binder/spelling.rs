@@ -8,19 +8,24 @@
 use std::collections::HashSet;
 
 use cutwise_expression::{
-    ArrayFunction, DatetimeFunction, Expr, Function, TextFunction, ZonedFunction, fold_constants,
+    ArrayFunction, DatetimeFunction, Expr, Function, TextFunction, ZonedFunction,
 };
-use cutwise_types::{DataType, Result};
+use cutwise_types::Result;
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
 use super::comparison::list_row_elements;
 use super::function::Call;
+use super::key_rewrites::build_negated_form;
 use super::naming::derive_column_name;
 use crate::predicate::build_is_null;
 
 /// Starts the spelling in a marker. No text value contains this character.
 const MARKER_PREFIX: char = '\0';
+/// The spelling of forms like `NOT IN`, to which PostgreSQL later rewrites a `NOT` of the plain form.
+pub const NEGATED_SPELLING: &str = "negated form";
+pub const ROW_NULL_TEST_SPELLING: &str = "row NULL test";
+pub const TRUTH_TEST_SPELLINGS: [&str; 3] = ["IS TRUE", "IS FALSE", "IS UNKNOWN"];
 
 pub fn add_marker(expr: Expr, spelling: &str) -> Expr {
     let data_type = expr.get_type().clone();
@@ -28,11 +33,15 @@ pub fn add_marker(expr: Expr, spelling: &str) -> Expr {
     Expr::call(Function::Case, vec![condition, Expr::null(data_type.clone()), expr], data_type)
 }
 
+/// Returns the spelling and the operand of a marker.
+pub fn split_marker(expr: &Expr) -> Option<(&str, &Expr)> {
+    let (Function::Case, [condition, _, operand]) = expr.as_call()? else { return None };
+    let (Function::IsNull, [spelling]) = condition.as_call()? else { return None };
+    Some((spelling.as_literal()?.as_text()?.strip_prefix(MARKER_PREFIX)?, operand))
+}
+
 fn is_marker(expr: &Expr) -> bool {
-    let Some((Function::Case, [condition, _, _])) = expr.as_call() else { return false };
-    let Some((Function::IsNull, [spelling])) = condition.as_call() else { return false };
-    let spelling = spelling.as_literal().and_then(|value| value.as_text());
-    spelling.is_some_and(|text| text.starts_with(MARKER_PREFIX))
+    split_marker(expr).is_some()
 }
 
 pub fn remove_root_markers(expr: &mut Expr) {
@@ -81,6 +90,18 @@ impl Binder<'_> {
         let stack = self.get_level().written_operands.get_or_insert_default();
         let operands = stack.drain(first_index..).collect();
         mark_added_calls(&mut expr, &operands, get_spelling(syntax).as_deref(), false);
+        if let ast::Expr::IsNotTrue(_) | ast::Expr::IsNotFalse(_) | ast::Expr::IsNotUnknown(_) =
+            syntax
+            && let Some((_, negation)) = split_marker(&expr)
+            && let Some((Function::Not, [test])) = negation.as_call()
+        {
+            expr = build_negated_form(test.clone());
+        }
+        if let ast::Expr::IsNull(row) | ast::Expr::IsNotNull(row) = syntax
+            && list_row_elements(row).len() > 1
+        {
+            expr = add_marker(expr, ROW_NULL_TEST_SPELLING);
+        }
         if expr.as_literal().is_some() && is_session_value(syntax) || is_stable_constant(&expr) {
             expr = add_marker(expr, &derive_column_name(syntax));
         }
@@ -109,7 +130,7 @@ fn has_marker(expr: &Expr) -> bool {
 }
 
 /// Whether `expr` applies a function to constants that is not immutable, and so not folded, in PostgreSQL.
-fn is_stable_constant(expr: &Expr) -> bool {
+pub fn is_stable_constant(expr: &Expr) -> bool {
     use Function::{Array, Datetime, Text, Zoned};
     let Some((function, _)) = expr.as_call() else { return false };
     matches!(
@@ -119,30 +140,6 @@ fn is_stable_constant(expr: &Expr) -> bool {
             | Datetime(DatetimeFunction::ToChar | DatetimeFunction::FromText)
             | Zoned(ZonedFunction::ToChar | ZonedFunction::FromText)
     ) && expr.is_constant()
-}
-
-/// Returns the literal to which PostgreSQL simplifies `expr` before it looks for keys, as for
-/// `coalesce(1, x)`.
-pub fn simplify_to_literal(expr: &Expr) -> Option<Expr> {
-    let mut has_session_value = false;
-    expr.visit(&mut |part| has_session_value |= is_marker(part) && part.is_constant());
-    let mut plain = (!has_session_value).then(|| expr.clone())?;
-    remove_markers(&mut plain);
-    fold_constants(plain).ok().filter(|folded| folded.as_literal().is_some())
-}
-
-/// Whether PostgreSQL simplifies two conditions to the same one, as `NOT x = 1` and `x <> 1`.
-pub fn are_equal_when_simplified(left: &Expr, right: &Expr) -> bool {
-    let is_connective = |expr: &Expr| {
-        matches!(expr.as_call(), Some((Function::Not | Function::And | Function::Or, _)))
-    };
-    let simplify = |expr: &Expr| {
-        let is_plain_condition = *expr.get_type() == DataType::Boolean && !has_marker(expr);
-        is_plain_condition.then(|| fold_constants(expr.clone()).ok())?
-    };
-    (is_connective(left) || is_connective(right))
-        && simplify(left)
-            .is_some_and(|left| left.as_call().is_some() && Some(left) == simplify(right))
 }
 
 /// Returns `None` if PostgreSQL represents `syntax` by the same operators as the bound expression.
@@ -157,20 +154,18 @@ fn get_spelling(syntax: &ast::Expr) -> Option<String> {
         BinaryOp { left, op: Lt | LtEq | Gt | GtEq, .. } if list_row_elements(left).len() > 1 => {
             Some("row comparison".into())
         }
-        BinaryOp { op: Overlaps, .. }
-        | Case { operand: Some(_), .. }
-        | IsTrue(_)
-        | IsNotTrue(_)
-        | IsFalse(_)
-        | IsNotFalse(_)
-        | IsUnknown(_)
-        | IsNotUnknown(_)
-        | IsDistinctFrom(..)
+        BinaryOp { op: Overlaps, .. } | Case { operand: Some(_), .. } => {
+            Some(format!("{:?}", std::mem::discriminant(syntax)))
+        }
+        IsTrue(_) | IsNotTrue(_) => Some(TRUTH_TEST_SPELLINGS[0].into()),
+        IsFalse(_) | IsNotFalse(_) => Some(TRUTH_TEST_SPELLINGS[1].into()),
+        IsUnknown(_) | IsNotUnknown(_) => Some(TRUTH_TEST_SPELLINGS[2].into()),
+        IsDistinctFrom(..)
         | Between { negated: true, .. }
         | In { negated: true, .. }
         | Like { negated: true, .. }
         | ILike { negated: true, .. }
-        | SimilarTo { negated: true, .. } => Some(format!("{:?}", std::mem::discriminant(syntax))),
+        | SimilarTo { negated: true, .. } => Some(NEGATED_SPELLING.into()),
         _ => None,
     }
 }

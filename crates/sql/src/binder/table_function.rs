@@ -31,15 +31,16 @@ impl Binder<'_> {
             ("string_to_table", _) => self.bind_call("string_to_array", arguments)?,
             ("regexp_split_to_table", _) => self.bind_call("regexp_split_to_array", arguments)?,
             ("generate_subscripts", [array, dimension, is_reversed]) => {
-                let length = self.bind_call("array_length", &[array, dimension])?;
+                let [first, last] = self.bind_subscript_range(&[array, dimension])?;
                 let is_reversed = self.bind_boolean(is_reversed)?;
-                self.factory.record_copy(2 * (count_nodes(&length) + count_nodes(&is_reversed)))?;
-                let [one, minus_one] = [1, -1].map(build_integer);
+                self.factory.record_copy(2 * (count_nodes(&last) + count_nodes(&is_reversed)))?;
+
                 let ascending = self
                     .resolver
-                    .resolve_call("generate_series", vec![one.clone(), length.clone()])?;
-                let descending =
-                    self.resolver.resolve_call("generate_series", vec![length, one, minus_one])?;
+                    .resolve_call("generate_series", vec![first.clone(), last.clone()])?;
+                let descending = self
+                    .resolver
+                    .resolve_call("generate_series", vec![last, first, build_integer(-1)])?;
                 let data_type = ascending.get_type().clone();
                 let branches = vec![
                     is_reversed.clone(),
@@ -51,8 +52,8 @@ impl Binder<'_> {
                 Expr::call(Function::Case, branches, data_type)
             }
             ("generate_subscripts", _) => {
-                let length = self.bind_call("array_length", arguments)?;
-                self.resolver.resolve_call("generate_series", vec![build_integer(1), length])?
+                let range = self.bind_subscript_range(arguments)?;
+                self.resolver.resolve_call("generate_series", Vec::from(range))?
             }
             _ => return self.bind_catalog_call(name, arguments, true),
         };
@@ -61,8 +62,17 @@ impl Binder<'_> {
             return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
         }
         // The result of a function has no type modifier.
-        let data_type = array.get_type().strip_modifiers();
+        let data_type = super::catalog_type::strip_declared_modifiers(array.get_type());
         Ok(Some(array.cast_to(data_type)))
+    }
+
+    /// Returns the first and the last subscript, given an array and a dimension as `arguments`.
+    fn bind_subscript_range(&mut self, arguments: &[&ast::Expr]) -> Result<[Expr; 2]> {
+        let length = self.bind_call("array_length", arguments)?;
+        Ok([
+            self.convert_to_subscript(&length, build_integer(1))?,
+            self.convert_to_subscript(&length, length.clone())?,
+        ])
     }
 
     /// Binds a scalar function in `FROM`, which has one row.

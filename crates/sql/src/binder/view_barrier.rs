@@ -2,7 +2,8 @@
 //!
 //! A view is *restricted* if it reads a relation that the current role may not. An error from an
 //! omitted row would reveal that row, so a restricted view is evaluated first whenever the statement
-//! has an expression that can fail and could move into the view.
+//! has an expression that can fail and could move into the view. Its inner views and subqueries are
+//! guarded from its own conditions in the same way.
 
 use std::collections::BTreeMap;
 
@@ -101,6 +102,19 @@ fn collect_derived_columns(
     is_source: &impl Fn(&Expr) -> bool,
     columns: &mut ColumnSet,
 ) {
+    propagate_columns(
+        plan,
+        &|expr, columns| references_any(expr, columns) || is_source(expr),
+        columns,
+    );
+}
+
+/// Adds each column of `plan` that corresponds to one of `columns`, or whose definition `is_derived` from them.
+pub(super) fn propagate_columns(
+    plan: &Plan,
+    is_derived: &impl Fn(&Expr, &ColumnSet) -> bool,
+    columns: &mut ColumnSet,
+) {
     let add_matching = |input: &Plan, outputs: &[Field], columns: &mut ColumnSet| {
         for (id, output) in input.get_column_ids().iter().zip(outputs) {
             if columns.contains(id) {
@@ -109,17 +123,17 @@ fn collect_derived_columns(
         }
     };
     if let Plan::Let { id: relation, value, body } = plan {
-        collect_derived_columns(value, is_source, columns);
+        propagate_columns(value, is_derived, columns);
         body.visit_operators(&mut |operator| match operator {
             Plan::Reference { id, fields } if id == relation => {
                 add_matching(value, fields, columns)
             }
             _ => {}
         });
-        return collect_derived_columns(body, is_source, columns);
+        return propagate_columns(body, is_derived, columns);
     }
     for child in plan.list_children() {
-        collect_derived_columns(child, is_source, columns);
+        propagate_columns(child, is_derived, columns);
     }
     let definitions = match plan {
         Plan::UnionAll { inputs, fields } => {
@@ -130,7 +144,7 @@ fn collect_derived_columns(
         _ => return,
     };
     for (id, expr) in definitions {
-        if references_any(expr, columns) || is_source(expr) {
+        if is_derived(expr, columns) {
             columns.insert(*id);
         }
     }
@@ -194,16 +208,18 @@ impl Binder<'_> {
             Plan::Aggregate(_) => may_vary(operator, Agreement::IdenticalRows),
             _ => matches!(operator, Plan::Filter { .. } | Plan::Join(_) | Plan::Unnest { .. }),
         };
-        if self.is_in_view
-            || !std::mem::take(&mut self.barrier.is_restricted)
-            || self.barrier.mode == ViewMode::Inlined
-            || !relation.plan.contains_operator(&omits_rows)
-        {
+        if self.is_in_view || !std::mem::take(&mut self.barrier.is_restricted) {
+            return Ok(relation);
+        }
+        let is_fallible =
+            |expr: &Expr| !expr.is_constant() && (expr.can_fail() || expr.can_hit_limit());
+        let is_subquery =
+            |operator: &Plan| matches!(operator, Plan::Project { .. } | Plan::Aggregate(_));
+        relation.plan = self.factory.fence_subqueries(relation.plan, &is_subquery, is_fallible)?;
+        if self.barrier.mode == ViewMode::Inlined || !relation.plan.contains_operator(&omits_rows) {
             return Ok(relation);
         }
         let mut fallible_columns = ColumnSet::new();
-        let is_fallible =
-            |expr: &Expr| !expr.is_constant() && (expr.can_fail() || expr.can_hit_limit());
         collect_derived_columns(&relation.plan, &is_fallible, &mut fallible_columns);
         let (id, value) = self.factory.extract_relation(&mut relation.plan)?;
         if self.barrier.mode == ViewMode::Materialized {

@@ -138,7 +138,7 @@ impl Binder<'_> {
         let data_type = match function {
             RowNumber | Rank | DenseRank => DataType::BigInt,
             PercentRank | CumeDist => DataType::Double,
-            _ => arguments[0].get_type().strip_modifiers(),
+            _ => super::catalog_type::strip_declared_modifiers(arguments[0].get_type()),
         };
         Ok((function, arguments, data_type))
     }

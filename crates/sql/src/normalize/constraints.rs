@@ -1,21 +1,26 @@
 //! Transitive predicates: `a.x = b.y AND a.x < 5` implies `b.y < 5`.
 
-use cutwise_algebra::{JoinKind, Plan};
+use cutwise_algebra::{JoinKind, Plan, distinguishes_equal_values};
 use cutwise_expression::{ColumnId, Expr, Function, PatternFunction};
 
 use crate::predicate::{references_only, replace_subexpressions};
 use crate::properties::get_column_set;
 
 /// Returns predicates that hold for `target` wherever it equals `source`, which is an expression
-/// over the rows of `plan` that satisfy `predicates`.
+/// over the rows of `plan` that satisfy `predicates`. None of them removes a part of a group or
+/// partition of `target_plan`.
 pub fn transfer_constraints(
     plan: &Plan,
     predicates: &[Expr],
     source: &Expr,
+    target_plan: &Plan,
     target: &Expr,
 ) -> Vec<Expr> {
     let mut collector = Collector { target, constraints: Vec::new() };
-    if !target.can_fail() {
+    let has_groups = |operator: &Plan| matches!(operator, Plan::Aggregate(_) | Plan::Window(_));
+    let may_split_groups =
+        distinguishes_equal_values(target) && target_plan.contains_operator(&has_groups);
+    if !target.can_fail() && !may_split_groups {
         let subjects = vec![source.clone()];
         predicates.iter().for_each(|predicate| collector.collect_predicate(predicate, &subjects));
         collector.collect_plan(plan, subjects);

@@ -49,11 +49,13 @@ pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, factory: &mut PlanFac
         Plan::Window(ref window) => {
             let keys = window.partition_by.iter().filter_map(Expr::as_column).collect();
             // PostgreSQL lets a predicate split a partition if every window has its columns as keys.
-            // A window that observes the order of peers may stand for a correlated limit, though.
+            // A window that observes the order of peers may stand for a correlated limit, though,
+            // and a marked key comes from a computed column of the window's own query.
             let splittable_keys = find_splittable_keys(window);
             let is_movable = |predicate: &mut Expr| {
                 let is_splitting = distinguishes_equal_values(predicate);
                 references_only(predicate, if is_splitting { &splittable_keys } else { &keys })
+                    && !(is_splitting && predicate.has_fallible_mark())
             };
             predicates.extract_if(.., is_movable).collect()
         }
@@ -309,12 +311,13 @@ fn distribute_predicates(
         false
     });
     for key in keys.iter().filter(|_| kind != JoinKind::Full) {
-        let to_right = transfer_constraints(&left, &left_predicates, &key.left, &key.right);
+        let to_right = transfer_constraints(&left, &left_predicates, &key.left, &right, &key.right);
         if requires_match {
             left_predicates.extend(transfer_constraints(
                 &right,
                 &right_predicates,
                 &key.right,
+                &left,
                 &key.left,
             ));
         }

@@ -276,7 +276,7 @@ fn parse_text<T>(
     let tokens =
         tokens::tokenize_text(text.trim_start_matches('\u{feff}')).map_err(|error| error.0)?;
     let depth = limits::check_tree_depth(&tokens)?;
-    let tokens = insert_source::mark_omitted_columns(tokens);
+    let tokens = insert_source::mark_omitted_columns(tokens::expand_table_queries(tokens));
     let tokens = subquery_marker::mark_subqueries(grouping::regroup_tokens(tokens));
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH);
     let mut parser = parser.with_tokens_with_locations(tokens);

@@ -13,6 +13,37 @@ pub fn get_keyword(token: &TokenWithSpan) -> Keyword {
     if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword }
 }
 
+/// Writes `SELECT * FROM` for a `TABLE` that starts the query of `EXPLAIN` or `PREPARE`, where
+/// sqlparser does not accept it.
+pub(super) fn expand_table_queries(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let (mut indexes, mut start_index) = (Vec::new(), 0);
+    for statement in tokens.split(|token| *token == Token::SemiColon) {
+        let mut rest = statement.iter();
+        let query_index = match rest.next().map(get_keyword) {
+            Some(Keyword::EXPLAIN)
+                if statement.get(1).is_some_and(|token| *token == Token::LParen) =>
+            {
+                rest.position(|token| *token == Token::RParen).map(|index| index + 2)
+            }
+            Some(Keyword::EXPLAIN) => rest
+                .position(|token| {
+                    !matches!(get_keyword(token), Keyword::ANALYZE | Keyword::VERBOSE)
+                })
+                .map(|index| index + 1),
+            Some(Keyword::PREPARE) => {
+                rest.position(|token| get_keyword(token) == Keyword::AS).map(|index| index + 2)
+            }
+            _ => None,
+        };
+        let is_table =
+            |&index: &usize| statement.get(index).map(get_keyword) == Some(Keyword::TABLE);
+        indexes.extend(query_index.filter(is_table).map(|index| start_index + index));
+        start_index += statement.len() + 1;
+    }
+    indexes.iter().for_each(|&index| tokens[index].token = Token::make_keyword("FROM"));
+    insert_tokens(tokens, indexes, &[Token::make_keyword("SELECT"), Token::Mul])
+}
+
 /// Inserts `added` before the token at each of `indexes`.
 pub(super) fn insert_tokens(
     tokens: Vec<TokenWithSpan>,
