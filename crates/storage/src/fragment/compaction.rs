@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT, Segment, SegmentEncoder};
 use cutwise_types::{Batch, Result};
 use roaring::RoaringBitmap;
@@ -25,15 +26,24 @@ const MAX_FILLED_GAP: u64 = 4096;
 const MAX_MERGED_BYTES: usize = 16 << 20;
 /// A merge decodes one column at a time. That of several parts takes at most this much memory.
 const MAX_DECODED_BYTES: usize = 64 << 20;
+/// It also takes at most the memory limit divided by this, unless that is below `MIN_DECODED_BYTES`.
+const DECODED_MEMORY_DIVISOR: usize = 12;
+const MIN_DECODED_BYTES: usize = 2 << 20;
+/// The column exists as the inputs, their concatenation and the encoder's scratch data.
+const DECODED_COPY_COUNT: usize = 3;
+
+fn compute_max_decoded_bytes(memory: &MemoryBudget) -> usize {
+    (memory.get_limit_bytes() / DECODED_MEMORY_DIVISOR).clamp(MIN_DECODED_BYTES, MAX_DECODED_BYTES)
+}
 
 fn should_flush(batch: &Batch) -> bool {
     batch.row_count >= FLUSH_ROW_COUNT || batch.count_referenced_bytes() >= FLUSH_BYTES
 }
 
 /// Returns the indexes of the parts to merge next.
-pub(crate) fn plan_merge(table: &Table) -> Option<Range<usize>> {
+pub(crate) fn plan_merge(table: &Table, memory: &MemoryBudget) -> Option<Range<usize>> {
     (0..table.parts.len()).rev().find_map(|last_index| {
-        let run = extend_run(table, last_index);
+        let run = extend_run(table, last_index, compute_max_decoded_bytes(memory));
         if run.len() >= MIN_MERGED_PART_COUNT {
             return Some(run);
         }
@@ -53,7 +63,7 @@ pub(crate) fn plan_shrink(table: &Table, max_bytes: u64) -> Option<usize> {
 }
 
 /// Adds earlier parts while each is at most as large as the later ones together.
-fn extend_run(table: &Table, last_index: usize) -> Range<usize> {
+fn extend_run(table: &Table, last_index: usize, max_decoded_bytes: usize) -> Range<usize> {
     let last = &table.parts[last_index].part;
     let (mut byte_count, mut decoded_bytes) = (count_stored_bytes(last), get_decoded_bytes(last));
     let mut first_index = last_index;
@@ -67,7 +77,7 @@ fn extend_run(table: &Table, last_index: usize) -> Range<usize> {
             || gap.end - gap.start > MAX_FILLED_GAP
             || last.next_row_id() - previous.first_row_id > SEGMENT_ROW_COUNT as u64
             || byte_count > MAX_MERGED_BYTES
-            || decoded_bytes > MAX_DECODED_BYTES
+            || decoded_bytes > max_decoded_bytes
             || table.missing.intersect_span(gap).next().is_some()
         {
             break;
@@ -109,7 +119,10 @@ pub(crate) enum MergedPart {
 
 /// Merges the live rows of `parts`. Returns `None` if that takes too much memory, and then
 /// [`plan_merge`] no longer returns these parts.
-pub(crate) fn merge_parts(parts: &[StoredPart]) -> Result<Option<MergedPart>> {
+pub(crate) fn merge_parts(
+    parts: &[StoredPart],
+    memory: &MemoryBudget,
+) -> Result<Option<MergedPart>> {
     let column_count = parts.iter().map(|stored| count_columns(&stored.part)).max().unwrap_or(0);
     let mut row_ids = Vec::new();
     for StoredPart { part, .. } in parts {
@@ -119,7 +132,12 @@ pub(crate) fn merge_parts(parts: &[StoredPart]) -> Result<Option<MergedPart>> {
     let id_count = row_ids.last().map_or(0, |last| last + 1 - row_ids[0]) as usize;
     let (mut columns, mut byte_count, mut encoder) = (Vec::new(), 0, None);
     for index in 0..column_count {
-        let Some(mut rows) = merge_column(parts, index)? else { return Ok(None) };
+        let mut reservation = memory.create_reservation();
+        let Some(mut rows) =
+            merge_column(parts, index, compute_max_decoded_bytes(memory), &mut reservation)?
+        else {
+            return Ok(None);
+        };
         if encoder.is_none() {
             byte_count += rows.count_referenced_bytes();
             if id_count >= FLUSH_ROW_COUNT || byte_count >= FLUSH_BYTES {
@@ -146,8 +164,13 @@ pub(crate) fn merge_parts(parts: &[StoredPart]) -> Result<Option<MergedPart>> {
     }))
 }
 
-/// Returns the live rows of the column `index`, or `None` above [`MAX_DECODED_BYTES`].
-fn merge_column(parts: &[StoredPart], index: usize) -> Result<Option<Batch>> {
+/// Returns the live rows of the column `index`, or `None` above `max_decoded_bytes`.
+fn merge_column(
+    parts: &[StoredPart],
+    index: usize,
+    max_decoded_bytes: usize,
+    reservation: &mut Reservation,
+) -> Result<Option<Batch>> {
     let (mut batches, mut decoded_bytes) = (Vec::new(), 0);
     for StoredPart { part, .. } in parts {
         let batch = part.read_live(&[index], 0..part.row_count())?;
@@ -155,8 +178,13 @@ fn merge_column(parts: &[StoredPart], index: usize) -> Result<Option<Batch>> {
             segment.record_decoded_bytes(batch.estimate_bytes());
         }
         decoded_bytes += get_decoded_bytes(part);
-        if parts.len() > 1 && decoded_bytes > MAX_DECODED_BYTES {
+        if parts.len() > 1 && decoded_bytes > max_decoded_bytes {
             return Ok(None);
+        }
+        // A merge that failed while queries hold the budget would leave its rows in memory.
+        let byte_count = DECODED_COPY_COUNT * batch.count_referenced_bytes();
+        if reservation.grow(byte_count).is_err() {
+            reservation.grow_unconditionally(byte_count);
         }
         batches.push(batch);
     }
@@ -208,7 +236,7 @@ mod tests {
     }
 
     fn merge_into_part(parts: &[StoredPart]) -> StoredPart {
-        match merge_parts(parts).unwrap().unwrap() {
+        match merge_parts(parts, &MemoryBudget::unlimited()).unwrap().unwrap() {
             MergedPart::Memory(stored) => stored,
             MergedPart::Segment { first_row_id, bytes } => create_segment_part(first_row_id, bytes),
         }
@@ -240,7 +268,8 @@ mod tests {
         let (mut table, mut expected) = (Table::default(), BTreeSet::new());
         for _ in 0..400 {
             expected.extend(append_rows(&mut table, random.random_range(1..10)));
-            let merged = plan_merge(&table).map(|run| merge_into_part(&table.parts[run]));
+            let merged = plan_merge(&table, &MemoryBudget::unlimited())
+                .map(|run| merge_into_part(&table.parts[run]));
             let start =
                 random.random_range(table.next_row_id.saturating_sub(30)..table.next_row_id);
             table.delete_rows(&RowIdSet::from_span(start..start + 4, None));
@@ -264,20 +293,38 @@ mod tests {
         create_segment_part(row_ids[0], Segment::encode_with_row_ids(&batch, &row_ids))
     }
 
-    #[test]
-    fn merge_of_long_compressible_texts_is_abandoned_and_not_planned_again() {
+    /// Returns four segments, each with `row_count` compressible texts of 1 MiB.
+    fn create_text_table(row_count: usize) -> Table {
         let mut table = Table::default();
         for part_index in 0..4 {
             let create_row = |row| {
                 [Value::Text(format!("{}{part_index}{row}", "a".repeat(1 << 20)).as_str().into())]
             };
-            let batch = Batch::from_rows(1, &Vec::from_iter((0..17).map(create_row)));
+            let batch = Batch::from_rows(1, &Vec::from_iter((0..row_count).map(create_row)));
             let segment = Segment::open(Segment::encode(&batch)).unwrap();
             table.append_rows(0, ResolvedRows::Present(PartRows::Segment(segment)));
         }
-        assert_eq!(plan_merge(&table), Some(0..4));
-        assert!(merge_parts(&table.parts).unwrap().is_none());
-        assert_eq!(plan_merge(&table), None);
+        table
+    }
+
+    #[test]
+    fn merge_of_long_compressible_texts_is_abandoned_and_not_planned_again() {
+        for (row_count, limit_bytes) in [(17, usize::MAX), (3, 96 << 20)] {
+            let (table, memory) = (create_text_table(row_count), MemoryBudget::new(limit_bytes));
+            assert_eq!(plan_merge(&table, &memory), Some(0..4));
+            assert!(merge_parts(&table.parts, &memory).unwrap().is_none());
+            assert_eq!(plan_merge(&table, &memory), None);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the rewrite exceeds the memory limit")]
+    fn known_bug_rewrite_of_one_segment_decodes_a_whole_column() {
+        let (mut table, memory) = (create_text_table(9), MemoryBudget::new(3 << 20));
+        table.delete_rows(&RowIdSet::from_span(0..5, None));
+        merge_parts(&table.parts[..1], &memory).unwrap().unwrap();
+        let decoded_bytes = get_decoded_bytes(&table.parts[0].part);
+        assert!(decoded_bytes <= memory.get_limit_bytes(), "the rewrite exceeds the memory limit");
     }
 
     #[test]

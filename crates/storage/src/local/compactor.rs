@@ -45,6 +45,7 @@ struct Planner {
     /// When the merges that have failed may run again.
     retry_times: BTreeMap<(MergeKind, TableId), Instant>,
     shrink_time: Instant,
+    memory: cutwise_runtime::MemoryBudget,
 }
 
 pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
@@ -52,6 +53,7 @@ pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
         compact_tables: BTreeMap::new(),
         retry_times: BTreeMap::new(),
         shrink_time: Instant::now() + SHRINK_INTERVAL,
+        memory: context.mesh.open_memory_account(),
     };
     loop {
         match copy.wait_until(|state| planner.poll_work(&context, copy.home, state)).await {
@@ -99,7 +101,7 @@ impl Planner {
             {
                 return None;
             }
-            let run = plan_merge(table);
+            let run = plan_merge(table, &self.memory);
             if run.is_none() {
                 self.compact_tables.insert(id, Arc::downgrade(table));
             }
@@ -133,7 +135,8 @@ async fn run_merge(
     let is_inline =
         !has_segment_input && row_count <= MAX_INLINE_ROW_COUNT && byte_count <= MAX_INLINE_BYTES;
     let merge_guard = if has_segment_input { Some(context.merge_lock.lock().await) } else { None };
-    let merged = run_compute_unless(is_inline, move || merge_parts(&parts)).await?;
+    let memory = context.mesh.open_memory_account();
+    let merged = run_compute_unless(is_inline, move || merge_parts(&parts, &memory)).await?;
     drop(merge_guard);
     let mut held_segment = None;
     let merged = match merged {

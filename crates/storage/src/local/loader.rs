@@ -185,7 +185,10 @@ mod tests {
         state.fragment.strip_rows().reuse_rows(&state.fragment);
         for table in state.fragment.tables.values() {
             assert!(table.has_valid_layout());
-            plan_merge(table).map(|run| merge_parts(&table.parts[run])).transpose()?;
+            let memory = cutwise_runtime::MemoryBudget::unlimited();
+            plan_merge(table, &memory)
+                .map(|run| merge_parts(&table.parts[run], &memory))
+                .transpose()?;
         }
         Ok(())
     }
