@@ -6,8 +6,7 @@
   after the home's crash.
 - **Cause:** A replica released each staged segment 600 s after the request for that segment. The replication session uploaded them again,
   the first expired again, and the session still counted them as present.
-- **Fix:** The timeout runs from the last request for any segment. When it passes, the replica also ends the session, so that no entry is
-  confirmed on the strength of a released segment.
+- **Fix:** The timeout runs from the last request for any segment. bug-confirmation-without-segments.md has the check that makes any release safe.
 - **Related:** Only a segment that took over 2 s extended the timeout of the commit, so a load of many small ones could get `40003`. Each finished
   segment now does. This has no test of its own.
 - **Cost:** The segments of a load whose home is unreachable stay on the replica for up to 600 s after its last request, as before. None

@@ -80,6 +80,8 @@ pub(crate) struct AppendRequest {
     pub is_synced: bool,
     /// The last entry in the home's file. Unlike `is_synced`, it counts no pending configuration.
     pub durable_position: Option<Position>,
+    /// The segments of the unconfirmed entries. A candidate that lacks one refuses the request.
+    pub required_segments: Vec<SegmentId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -261,6 +261,8 @@ impl Replicator<'_> {
         });
         let Some((transfer, last_position)) = start else { return Ok(()) };
         self.has_sent_entries = true;
+        let mut required_segments = Vec::from_iter(list_pending_segments(&self.copy.read_state()));
+        required_segments.retain(|id| session.staged_ids.contains(id));
         let is_synced =
             self.copy.read_state().list_sendable_entries().all(|pending| pending.is_synced);
         let durable_position = self.copy.read_state().find_durable_position();
@@ -272,6 +274,7 @@ impl Replicator<'_> {
             transfer,
             is_synced,
             durable_position,
+            required_segments,
         });
         let timeout = self.context.get_max_lease() + CALL_TIMEOUT;
         let reply: AppendReply = self

@@ -65,6 +65,12 @@ pub(crate) async fn append_entries(
     copy: &LocalCopy,
     request: AppendRequest,
 ) -> Result<AppendReply> {
+    let hold_segment = |&id: &SegmentId| {
+        let segment = copy.segments.hold_segment(id);
+        segment.ok_or_else(|| create_refusal(format!("the copy no longer has segment {id}")))
+    };
+    let _segments =
+        request.required_segments.iter().map(hold_segment).collect::<Result<Vec<_>>>()?;
     let lineage = request.transfer.get_lineage();
     if let Some(lineage) = &lineage {
         copy.read_state().check_session(&request)?;

@@ -164,8 +164,6 @@ impl CopyState {
         replica.staged.retain(|id, _| !stored_ids.contains(id));
         if replica.stage_request_time.take_if(|time| time.elapsed() >= STAGING_TIMEOUT).is_some() {
             replica.staged.clear();
-            // The session may count on those segments for an entry that it has not sent yet.
-            replica.session = None;
             self.log.request_checkpoint();
         }
     }

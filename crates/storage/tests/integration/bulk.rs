@@ -79,6 +79,31 @@ async fn candidate_keeps_the_first_segments_of_a_long_upload() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn candidate_confirms_no_entry_whose_segment_it_has_freed_since_the_upload() {
+    let mut cluster = Cluster::start(2).await;
+    let equal_rows = cluster.append_keys(OTHER_TABLE, 0..50_000).await.unwrap();
+    equal_rows.wait_for_acknowledgement().await.unwrap();
+    let first_rows = stage_keys(&cluster, 0..50_000).await.unwrap();
+    let second_rows = stage_keys(&cluster, 50_000..500_000).await.unwrap();
+    cluster.crash_node(FIRST).await;
+    cluster.start_node(FIRST).await;
+
+    let mut guard = cluster.get_store(HOME).begin_write().await.unwrap();
+    guard.insert_staged_rows(first_rows);
+    guard.insert_staged_rows(second_rows);
+    let write = guard.append().await.unwrap();
+    sleep_milliseconds(5000).await;
+    cluster
+        .change_configuration(&[], |configuration| {
+            configuration.tables.remove(&OTHER_TABLE);
+        })
+        .await;
+    write.wait_for_acknowledgement().await.unwrap();
+    cluster.crash_node(HOME).await;
+    cluster.assert_keys(FIRST, 0..500_000).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn staged_keys_conflict_with_earlier_and_concurrent_rows_unless_those_are_deleted() {
     let cluster = Cluster::start_seeded(2, 0..1).await;
     let rows = stage_keys(&cluster, 0..20_000).await.unwrap();
