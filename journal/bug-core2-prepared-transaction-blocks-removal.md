@@ -5,5 +5,5 @@
 - **Cause:** `BeginRemoval` would make the prepared transaction fail, which the catalog forbids.
 - **Fix:** A dead node is declared lost before its forced removal, which usually ends the transaction. That was the whole first fix, but a
   declaration with a possible loss leaves the outcome open. The removal now waits 2 s for the replicas, and then aborts the transaction.
-- **Remains:** If the removal fails after that abort and a lost disk then returns with the entry, its rows appear without their DDL.
+- **Regression:** That abort could [split a transaction](bug-failed-removal-splits-transaction.md), and was replaced.
 - **Test:** `ddl_conflicts::forced_removal_ends_the_undecided_transaction_of_its_node`, which failed before the fix.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_catalog::{CatalogChange, CatalogSnapshot, PreparedTransaction, TransactionStep};
+use cutwise_catalog::{CatalogSnapshot, PreparedTransaction, TransactionStep};
 use cutwise_types::{NodeSet, Result};
 use futures::future::join_all;
 use tokio::sync::watch;
@@ -77,23 +77,21 @@ pub async fn resolve_abandoned_transactions(node: Node) {
     }
 }
 
-/// Aborts the undecided transactions of the lost ones among `nodes`, whose rows a forced removal is
-/// about to discard. Their replicas first get the time to commit those that they have rows of.
-pub async fn abort_lost_transactions(node: &Node, nodes: &NodeSet) -> Result<()> {
-    let list_aborts = |catalog: &CatalogSnapshot| {
-        let nodes = nodes.intersection(&catalog.recovery.lost_nodes);
-        let transactions = catalog.prepared_transactions.iter();
-        let transactions =
-            transactions.filter(|(_, prepared)| nodes.contains(prepared.coordinator));
-        Vec::from_iter(transactions.map(|(&id, prepared)| build_abort(prepared).apply_to(id)))
+/// Gives the replicas of the lost ones among `nodes` the time to commit the transactions that they have
+/// rows of. Only the removal of `nodes` ends the others, because their rows return if it fails.
+///
+/// Returns the coordinators of those others.
+pub async fn wait_for_lost_transactions(node: &Node, nodes: &NodeSet) -> NodeSet {
+    let list_coordinators = |catalog: &CatalogSnapshot| {
+        let coordinators = catalog.prepared_transactions.values().map(|each| each.coordinator);
+        NodeSet::from_iter(coordinators)
+            .intersection(nodes)
+            .intersection(&catalog.recovery.lost_nodes)
     };
     let mut snapshots = node.catalog.watch_snapshot();
-    let resolution = snapshots.wait_for(|catalog| list_aborts(catalog).is_empty());
-    if timeout(2 * RETRY_INTERVAL, resolution).await.is_err() {
-        let aborts = list_aborts(&node.catalog.get_snapshot());
-        node.catalog.propose(CatalogChange::Batch(aborts)).await?;
-    }
-    Ok(())
+    let resolution = snapshots.wait_for(|catalog| list_coordinators(catalog).is_empty());
+    let _ = timeout(2 * RETRY_INTERVAL, resolution).await;
+    list_coordinators(&node.catalog.get_snapshot())
 }
 
 fn build_abort(prepared: &PreparedTransaction) -> TransactionStep {

@@ -8,7 +8,9 @@ mod steady_clock;
 
 use std::time::Duration;
 
+use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
+use cutwise_sql::{Modification, Statement};
 use cutwise_types::{
     DataType, Error, Result, Retention, SqlState, TableSchema, Value, format_value,
     quote_identifier,
@@ -20,6 +22,8 @@ use crate::expiry_clock::{ExpiryClock, MICROSECONDS_PER_MINUTE};
 use crate::{Node, Session};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// A transaction needs 16 bytes for each deleted row, so a batch takes 1/16 of the memory limit.
+const MEMORY_BYTES_PER_BATCH_ROW: usize = 256;
 
 pub async fn expire_rows_periodically(node: Node, clock: ExpiryClock) {
     let mut steady_clock = SteadyClock::default();
@@ -86,22 +90,43 @@ async fn expire_rows(
         quote_identifier(&table.columns[retention.column].name),
     );
     let time = max_time?.min(clock.read_agreed_time(node, catalog).await?);
-    let mut session = begin_expiry(node, table, time).await?;
-    if session.run_sql(&deletion).await?.tag == "DELETE 0" {
-        return Ok(());
+    let max_row_count = (node.config.memory_limit_bytes / MEMORY_BYTES_PER_BATCH_ROW) as u64;
+    let (mut is_confirmed, mut is_retry) = (false, false);
+    loop {
+        let mut session = begin_expiry(node, table, time).await?;
+        let tag = delete_batch(&mut session, &deletion, max_row_count, is_retry).await?;
+        if tag == "DELETE 0" {
+            return Ok(());
+        }
+        // The voters confirm the retention for `time` once, so a retry holds its lock without them.
+        if !std::mem::replace(&mut is_confirmed, true) {
+            node.catalog.refresh().await?;
+        }
+        is_retry = match session.run_sql("COMMIT").await {
+            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && !is_retry => true,
+            Ok(_) if tag == format!("DELETE {max_row_count}") => false,
+            result => return result.map(drop),
+        };
     }
-    node.catalog.refresh().await?;
-    match session.run_sql("COMMIT").await {
-        Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {}
-        result => return result.map(drop),
-    }
-    // The voters have confirmed the retention for `time`, so the retry holds its lock without them.
-    let mut session = begin_expiry(node, table, time).await?;
-    let commands = session.parse_commands(deletion.clone()).await?;
+}
+
+/// Runs `deletion` on at most `max_row_count` rows, and returns its tag.
+async fn delete_batch(
+    session: &mut Session,
+    deletion: &str,
+    max_row_count: u64,
+    is_retry: bool,
+) -> Result<String> {
+    let commands = session.parse_commands(deletion.to_owned()).await?;
     let statement = session.bind_command(&commands[0], &[]).await?;
-    session.transaction.retry_locks = Some(node.table_locks.lock_for_retry(&statement).await);
-    session.run_sql(&deletion).await?;
-    session.run_sql("COMMIT").await.map(drop)
+    if is_retry {
+        let locks = session.node.table_locks.lock_for_retry(&statement).await;
+        session.transaction.retry_locks = Some(locks);
+    }
+    let Statement::Delete(modification) = statement else { unreachable!("the text is a DELETE") };
+    let (input, limit) = (Box::new(modification.plan), Some(max_row_count));
+    let plan = Plan::Sort { input, keys: Vec::new(), offset: 0, limit };
+    Ok(session.execute_modification(Modification { plan, ..modification }, false).await?.tag)
 }
 
 /// Begins a transaction in which `now()` is `time`, and which commits only if `table` is unchanged.

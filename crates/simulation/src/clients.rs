@@ -37,6 +37,8 @@ pub struct History {
     pub disk_loss_times: BTreeMap<NodeId, Time>,
     /// The nodes that an operator has tried to declare lost.
     pub declared_nodes: NodeSet,
+    /// The nodes that an operator has declared lost for their forced removal.
+    pub forcibly_removed_nodes: NodeSet,
     pub rollbacks: Vec<Rollback>,
     /// For each home, a time before the first fault, and the nodes that had all its rows then.
     pub complete_copies: BTreeMap<NodeId, (Time, NodeSet)>,

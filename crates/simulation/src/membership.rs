@@ -64,8 +64,11 @@ impl Clients {
                 self.history.lock().discard_times.entry(node).or_insert(start_time);
                 statement.push_str(" FORCE");
                 if self.cluster.get_node(node).is_none() {
-                    self.declare_nodes_lost(coordinator, catalog.topology.get_name(node), true)
-                        .await;
+                    // This excuses no warning about another home.
+                    self.history.lock().forcibly_removed_nodes.insert(node);
+                    let name = catalog.topology.get_name(node);
+                    let declaration = format!("ALTER CLUSTER DECLARE LOST '{name}' FORCE");
+                    self.run_sql(coordinator, &declaration).await;
                 }
             }
             TopologyChange::AddNode { .. } => self.history.lock().has_added_node = true,

@@ -15,18 +15,22 @@ pub struct Rollback {
     holders: BTreeMap<usize, NodeSet>,
     /// The nodes that have since lost their disks, or are declared lost.
     pub lost_nodes: NodeSet,
+    /// Whether another disk was lost before this one.
+    follows_loss: bool,
     /// For each home, the nodes that have since been stopped or cut off from it or from an operator.
     pub unreachable_nodes: BTreeMap<NodeId, NodeSet>,
 }
 
 impl Rollback {
     /// Whether nothing reveals by `time` that write `number` of `home` existed. Each disk that knew of
-    /// it is lost, or is that of a witness that could not always be asked.
+    /// it is lost, or is that of a witness that could not always be asked. One old disk alone hides nothing.
     pub fn hides_write(&self, number: usize, home: NodeId, time: Time) -> bool {
         self.time < time
             && self.holders.get(&number).is_some_and(|holders| {
                 let remaining = holders.difference(&self.lost_nodes);
-                !remaining.contains(home) && remaining.is_subset(&self.unreachable_nodes[&home])
+                (self.follows_loss || remaining != *holders)
+                    && !remaining.contains(home)
+                    && remaining.is_subset(&self.unreachable_nodes[&home])
             })
     }
 }
@@ -49,12 +53,15 @@ impl Clients {
             let (home, last_position) = (write.node, current[&node][&write.node]);
             let position = write.position.unwrap_or(last_position);
             let is_holder = |other: &NodeId| *other != node && current[other][&home] >= position;
-            (restored[&home] < position.min(last_position))
+            let is_near =
+                home == node || self.cluster.genesis.topology.find_link(home, node).is_some();
+            (is_near && restored[&home] < position.min(last_position))
                 .then(|| (number, nodes.iter().filter(is_holder).collect()))
         });
         let rollback = Rollback {
             time,
             holders: holders.collect(),
+            follows_loss: history.disk_loss_times.keys().any(|&other| other != node),
             lost_nodes: history.declared_nodes.clone(),
             unreachable_nodes: nodes.iter().map(|home| (home, NodeSet::new())).collect(),
         };

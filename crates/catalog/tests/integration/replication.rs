@@ -297,11 +297,12 @@ async fn a_new_cluster_survives_the_crash_of_a_voter_at_any_time_during_its_firs
 #[tokio::test(start_paused = true)]
 async fn every_initial_voter_can_be_retired_in_turn() {
     let mut cluster = Cluster::start(TopologyKind::Clique, 10).await;
-    for (catalog, _) in cluster.running.values() {
-        catalog.wait_until_synchronized().await;
-    }
-    for node in cluster.genesis.voters.clone().iter() {
+    for (index, node) in cluster.genesis.voters.clone().iter().enumerate() {
         cluster.running.remove(&node);
+        // The first voter stops before the founding, which waits 15 s for it.
+        if index == 0 {
+            sleep(15 * SECOND).await;
+        }
         cluster.propose(CatalogChange::SetRetired { node, is_retired: true }).await.unwrap();
         cluster.check_agreement().await;
     }
@@ -514,9 +515,9 @@ async fn bare_majority_with_an_empty_disk_needs_force_and_then_prevails() {
     let identity = cluster.meshes[&lost_node].get_identity();
     for node in [stale_node, replaced_node] {
         cluster.start_node(node).await;
-        // A process takes it from its disk or its topology file.
-        cluster.meshes[&node].accept_identity(node, identity);
     }
+    // A process takes the identity from its disk.
+    cluster.meshes[&stale_node].accept_identity(stale_node, identity);
     sleep(5 * SECOND).await;
     let (catalog, lost_nodes) = (cluster.get_catalog(stale_node), NodeSet::single(lost_node));
     let error = catalog.declare_voters_lost(&lost_nodes, false).await.unwrap_err();

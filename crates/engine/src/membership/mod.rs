@@ -62,7 +62,7 @@ impl Session {
         check_transition(node.get_id(), &previous.topology, &topology)?;
         let checks = list_safety_checks(&previous, &topology);
         let removed_nodes = previous.topology.list_nodes().difference(&topology.list_nodes());
-        let change = CatalogChange::SetTopology {
+        let mut change = CatalogChange::SetTopology {
             expected_topology_version: previous.topology_version,
             topology,
         };
@@ -81,7 +81,13 @@ impl Session {
         // Leaving nodes stop their writes only after every other check has passed.
         match is_forced {
             _ if removed_nodes.is_empty() => {}
-            true => prepare_forced_removal(node, &previous, &removed_nodes).await?,
+            true => {
+                let guards = prepare_forced_removal(node, &previous, &removed_nodes).await?;
+                // Only a topology outside a batch is exempt from the size limit of a change.
+                if !guards.is_empty() {
+                    change = CatalogChange::Batch([guards, vec![change]].concat());
+                }
+            }
             false => prepare_removal(node, &previous, &removed_nodes).await?,
         }
         let next = self.propose_cluster_change(change).await?;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_catalog::{CatalogChange, CatalogSnapshot};
+use cutwise_catalog::{CatalogChange, CatalogSnapshot, RecoveryChange};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use futures::future::try_join_all;
 use tokio::time::timeout;
@@ -15,19 +15,19 @@ use super::node_state::{NodeState, classify_node, describe_unreachable_nodes};
 use super::service::Request;
 use super::{REQUEST_TIMEOUT, send_request, suggest_force};
 use crate::Node;
-use crate::abandoned_transactions::abort_lost_transactions;
+use crate::abandoned_transactions::wait_for_lost_transactions;
 use crate::catalog_barrier::run_catalog_barrier;
 
 /// How long a leaving node waits for its removal before it cancels it.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Succeeds if `nodes` can neither acknowledge a write while the topology is that of `previous`, nor
-/// answer a query after its change.
+/// answer a query after its change. That change must be in one batch with the returned guards.
 pub(super) async fn prepare_forced_removal(
     node: &Node,
     previous: &CatalogSnapshot,
     nodes: &NodeSet,
-) -> Result<()> {
+) -> Result<Vec<CatalogChange>> {
     let list_active_nodes = |catalog: &CatalogSnapshot| -> NodeSet {
         let may_answer = |&home: &NodeId| {
             matches!(classify_node(catalog, home), NodeState::Active | NodeState::Sealed)
@@ -41,14 +41,21 @@ pub(super) async fn prepare_forced_removal(
         let message = format!("removed nodes could still take writes or answer queries: {cause}");
         return Err(Error::new(SqlState::UNAVAILABLE, message));
     }
-    abort_lost_transactions(node, nodes).await?;
-    let active_nodes = list_active_nodes(&*begin_removal(node, previous, nodes).await?);
+    // A node cannot be leaving while it has a prepared transaction, so its seal blocks it instead.
+    let coordinators = wait_for_lost_transactions(node, nodes).await;
+    let catalog = begin_removal(node, previous, &nodes.difference(&coordinators)).await?;
+    let guards = Vec::from_iter(coordinators.iter().map(|home| {
+        let seal_version = previous.seals.get(&home).map_or(0, |seal| seal.version);
+        let handover_version = catalog.get_handover_version(home);
+        RecoveryChange::ExpectSeal { seal_version, handover_version }.apply_to(home)
+    }));
+    let active_nodes = list_active_nodes(&catalog);
     let inform = |home| send_request::<()>(node, home, Request::ReceiveCatalog, REQUEST_TIMEOUT);
     let result = try_join_all(active_nodes.iter().map(inform)).await;
     if result.is_err() {
         cancel_removal(node, previous).await;
     }
-    result.map(drop)
+    result.map(|_| guards)
 }
 
 impl Node {

@@ -56,7 +56,7 @@ fn advise_on_losses(catalog: &CatalogSnapshot) -> Vec<Advice> {
             let text = format!(
                 "Writes that {name} has lost are kept in {}. On {name}, delete the rows of each \
                  NAME_deleted_ID from NAME, and insert those of each NAME_diverged_ID. Then drop \
-                 those tables.",
+                 those tables. The tables of different nodes may hold the same rows; apply those once.",
                 tables.join(", ")
             );
             items.push(Advice { text, command: None });

@@ -107,7 +107,7 @@ async fn removed_candidate_of_a_sealed_home_returns_no_stale_row() {
     check_script(&cluster, "1: SELECT value FROM limits => [1]").await;
     partition_nodes(&cluster, &[1]);
     sleep(5 * SECOND).await;
-    cluster.run_sql(NodeId(4), "ALTER CLUSTER DECLARE LOST 's000,s001' FORCE").await.unwrap();
+    cluster.run_sql(NodeId(4), "ALTER CLUSTER DECLARE LOST 's001'").await.unwrap();
     cluster.run_sql(NodeId(4), &(format_change(&[], &[1]) + " FORCE")).await.unwrap();
     cluster.start_node(NodeId(0)).await.unwrap();
     wait_for_result(&cluster, 0, "UPDATE limits SET value = 2", "UPDATE 1").await;
@@ -144,4 +144,23 @@ async fn node_that_is_added_next_to_a_dead_node_gets_a_replica_when_that_returns
     cluster.start_joining_node(NodeId(10)).await.unwrap();
     sleep(5 * SECOND).await;
     wait_for_result(&cluster, 10, "INSERT INTO events VALUES (1)", "INSERT 0 1").await;
+}
+
+/// The kept replica may fail just after the check of an unforced change, which gives the same state.
+#[tokio::test(start_paused = true)]
+async fn write_survives_the_removal_of_the_link_to_its_only_replica() {
+    let cluster = start_grid_with_leaf(SCHEMA).await;
+    cluster.run_sql(NodeId(4), &format_change(&[(7, 9)], &[])).await.unwrap();
+    sleep(40 * SECOND).await;
+    cluster.get_pause_switch(NodeId(8)).set_paused(true);
+    check_script(&cluster, "9: INSERT INTO events VALUES (9) => INSERT 0 1").await;
+    cluster.crash_node(NodeId(8));
+    cluster.run_sql(NodeId(4), &(format_change(&[], &[]) + " FORCE")).await.unwrap();
+    sleep(60 * SECOND).await;
+    cluster.crash_node(NodeId(9));
+    cluster.get_disk(NodeId(9)).restore_image(DiskImage::default());
+    for index in [8, 9] {
+        cluster.start_node(NodeId(index)).await.unwrap();
+    }
+    wait_for_result(&cluster, 0, "TABLE events", "[9]").await;
 }

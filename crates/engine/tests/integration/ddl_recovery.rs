@@ -1,5 +1,6 @@
 //! DDL beside homes that are added, declared lost or unable to write.
 
+use cutwise_catalog::CatalogChange;
 use cutwise_engine::TestCluster;
 use cutwise_storage::Disk;
 use cutwise_types::NodeId;
@@ -8,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use crate::harness::{check_on_new_cluster, check_script, run_statement, start_cluster};
 use crate::membership::{apply_links, start_ring};
 use crate::node_states::extend_ring;
-use crate::stale_catalogs::{SECOND, partition_nodes, start_grid_with_leaf};
+use crate::stale_catalogs::{SECOND, format_change, partition_nodes, start_grid_with_leaf};
 
 const SCHEMA: &str = "CREATE TABLE events (id INTEGER, note TEXT); CREATE TABLE audit (id INTEGER)";
 const HOME: NodeId = NodeId(4);
@@ -77,6 +78,31 @@ async fn migration_stays_undecided_while_a_forced_recovery_may_have_omitted_its_
     cluster.crash_node(candidate);
     declare_lost(&cluster, &format!("'s004,{}' FORCE", catalog.topology.get_name(candidate))).await;
     check_script(&cluster, "0: TABLE events => 57P03 locked").await;
+    cluster.start_node(candidate).await.unwrap();
+    restart_home(&cluster).await;
+    check_script(&cluster, "0: TABLE events => [1|new|old]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_removal_that_fails_leaves_a_migration_undecided() {
+    let cluster = start_grid_with_row().await;
+    let catalog = cluster.get_node(NodeId(0)).unwrap().catalog;
+    let candidate = catalog.get_snapshot().get_candidates(HOME)[0];
+    crash_with_unconfirmed_write(&cluster, MIGRATION).await;
+    cluster.crash_node(candidate);
+    let name = cluster.genesis.topology.get_name(candidate);
+    declare_lost(&cluster, &format!("'s004,{name}' FORCE")).await;
+    let removal = format!("0: {} FORCE => 40001", format_change(&[], &[4]).replace('\n', " "));
+    let change_topology = async {
+        sleep(SECOND).await;
+        let previous = catalog.get_snapshot();
+        let change = CatalogChange::SetTopology {
+            expected_topology_version: previous.topology_version,
+            topology: previous.topology.clone(),
+        };
+        catalog.propose(change).await.unwrap();
+    };
+    tokio::join!(check_script(&cluster, &removal), change_topology);
     cluster.start_node(candidate).await.unwrap();
     restart_home(&cluster).await;
     check_script(&cluster, "0: TABLE events => [1|new|old]").await;

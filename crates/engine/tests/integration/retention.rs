@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cutwise_catalog::CatalogChange;
-use cutwise_engine::TestCluster;
+use cutwise_engine::{NodeConfig, TestCluster};
 use cutwise_storage::Disk;
 use cutwise_topology::Topology;
 use cutwise_types::{MICROSECONDS_PER_DAY, NodeId};
@@ -336,4 +336,22 @@ async fn setting_one_option_does_not_revert_a_concurrent_change_of_the_other() {
     check_script(&cluster, script).await;
     sleep(EXPIRY_TIME).await;
     check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_expire_although_their_ids_exceed_the_memory_limit() {
+    let topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
+    let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 32 << 20;
+    let schema = "CREATE TABLE events (day DATE)";
+    let cluster = TestCluster::start_with(topology, schema, 1, configure).await.unwrap();
+    let insert = "INSERT INTO events SELECT DATE '2021-01-01' FROM generate_series(1, 100000)";
+    for _ in 0..30 {
+        cluster.run_sql(NodeId(0), insert).await.unwrap();
+    }
+    let script = "
+        0: INSERT INTO events VALUES (current_date) => INSERT 0 1
+        0: ALTER TABLE events SET (retention = '90 days', retention_column = 'day') => ALTER TABLE";
+    check_script(&cluster, script).await;
+    sleep(2 * EXPIRY_TIME).await;
+    check_script(&cluster, "0: SELECT count(*) FROM events => [1]").await;
 }

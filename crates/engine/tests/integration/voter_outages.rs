@@ -10,6 +10,37 @@ use crate::healing::*;
 
 #[tokio::test(start_paused = true)]
 async fn replicas_answer_with_four_dead_voters_and_the_advice_ends_the_loss_of_five() {
+    // The fifth voter died together with both of its replicas.
+    check_loss_of_five_voters(false, "no copy of the rows of node s001 survives").await;
+    // The absent and the empty voters are a majority.
+    check_loss_of_five_voters(true, "committed catalog changes may be only on").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn advice_ends_the_loss_of_four_of_seven_voters() {
+    let cluster = start_cluster(Topology::generate(TopologyKind::Clique, 7, 1).unwrap()).await;
+    assert_eq!(cluster.genesis.voters.len(), 7);
+    (3..7).for_each(|index| cluster.crash_node(NodeId(index)));
+    sleep(30 * SECOND).await;
+    let script = "
+        0: SELECT command FROM cutwise.advice WHERE advice LIKE '%at least 1 of%' => [NULL]
+        0: ALTER CLUSTER DECLARE LOST 's003,s004,s005,s006' FORCE => 57P03 at least 1 of";
+    check_script(&cluster, script).await;
+    let cluster_id = cluster.get_node(NodeId(0)).unwrap().mesh.get_identity().get_id();
+    cluster.set_cluster_id(NodeId(3), cluster_id);
+    cluster.get_disk(NodeId(3)).restore_image(DiskImage::default());
+    cluster.start_node(NodeId(3)).await.unwrap();
+    sleep(30 * SECOND).await;
+    let script = "0: SELECT command FROM cutwise.advice => [cutwise recover --lost s004,s005,s006]
+                  0: ALTER CLUSTER DECLARE LOST 's004,s005,s006' => 2BP01 --force
+                  0: ALTER CLUSTER DECLARE LOST 's004,s005,s006' FORCE => ALTER CLUSTER
+                  0: CREATE TABLE notes (id INTEGER) => CREATE TABLE
+                  3: INSERT INTO notes VALUES (1) => INSERT 0 1
+                  1: TABLE notes => [1]";
+    check_script(&cluster, script).await;
+}
+
+async fn check_loss_of_five_voters(erases_disks: bool, expected_message: &str) {
     let cluster = start_cluster(build_grid(&[(0, 4), (2, 4), (4, 6), (4, 8), (4, 9)])).await;
     let voters = [6, 8, 0, 2, 1].map(NodeId);
     assert!(
@@ -29,12 +60,14 @@ async fn replicas_answer_with_four_dead_voters_and_the_advice_ends_the_loss_of_f
     );
     check_script(&cluster, &script).await;
     for &voter in &voters[..2] {
-        cluster.get_disk(voter).restore_image(DiskImage::default());
+        if erases_disks {
+            cluster.get_disk(voter).restore_image(DiskImage::default());
+        }
         cluster.start_node(voter).await.unwrap();
     }
-    // The command has its majority now. The absent and the empty voters are a majority too.
+    // The command has its majority now.
     let error = follow_refusal(&cluster, "").await.unwrap_err();
-    assert!(error.message.contains("committed catalog changes may be only on"), "{error}");
+    assert!(error.message.contains(expected_message), "{error}");
     cluster.start_node(voters[4]).await.unwrap();
     follow_refusal(&cluster, "").await.unwrap();
     check_service(&cluster, 10).await;
