@@ -371,3 +371,22 @@ def test_statement_timeout_stops_a_transfer_and_closes_its_cursor(dsn):
         steps = ["Q|FETCH ALL FROM c"]
         assert interrupt_transfer(connection, steps, lambda: time.sleep(3.1)) == "57014"
         assert exchange_steps(connection, steps) == ["34000", "ready I"]
+
+
+@pytest.mark.parametrize(
+    ("start", "recovery"),
+    [("SELECT 1", "SELECT 1"), ("BEGIN; SAVEPOINT s", "ROLLBACK TO s")],
+)
+def test_failed_fetch_skips_no_rows(dsn, start, recovery):
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        connection.execute(
+            "DECLARE c CURSOR WITH HOLD FOR "
+            "SELECT i, timestamptz '1960-01-01 00:00+00' FROM generate_series(1, 4) i"
+        )
+        connection.execute("SET TIME ZONE 'Europe/Oslo'")
+        connection.execute(start)
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute("FETCH 2 FROM c")
+        connection.execute(f"{recovery}; SET TIME ZONE 'UTC'")
+        rows = connection.execute("FETCH ALL FROM c").fetchall()
+        assert [row[0] for row in rows] == [1, 2, 3, 4]

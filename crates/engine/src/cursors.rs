@@ -1,5 +1,7 @@
 //! Cursors. `DECLARE` runs the query and keeps its rows, so a cursor holds nothing on other nodes.
 
+use std::collections::BTreeMap;
+
 use cutwise_sql::{FetchDirection, OutputColumn, Query};
 use cutwise_types::{Error, Result, SqlState};
 
@@ -95,6 +97,16 @@ impl Session {
 
     pub fn get_cursor_columns(&self, name: &str) -> Option<&[OutputColumn]> {
         Some(&self.cursors.get(name)?.rows.columns)
+    }
+
+    /// Moves each open cursor back to its position in `earlier_cursors`, so that a failed `FETCH`
+    /// skips no rows.
+    pub(crate) fn restore_cursor_positions(&mut self, earlier_cursors: &BTreeMap<String, Cursor>) {
+        for (name, cursor) in &mut self.cursors {
+            if let Some(earlier) = earlier_cursors.get(name) {
+                cursor.position = earlier.position;
+            }
+        }
     }
 
     pub(crate) fn has_uncommitted_holdable_cursor(&self) -> bool {

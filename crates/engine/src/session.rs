@@ -196,8 +196,7 @@ impl Session {
                 transaction.read_definitions.clone(),
             )
         });
-        let cursors =
-            if self.is_whole_transaction { self.cursors.clone() } else { BTreeMap::new() };
+        let cursors = self.cursors.clone();
         let mut attempt_count = 1;
         loop {
             let outcome = self.run_attempt(command, parameters, is_last, attempt_count > 1).await;
@@ -222,7 +221,12 @@ impl Session {
                     attempt_count += 1;
                 }
                 copy @ Ok(Outcome::CopyIn(_) | Outcome::CopyOut(_)) => return copy,
-                outcome => return self.record_outcome(outcome, start_time),
+                outcome => {
+                    if outcome.is_err() {
+                        self.restore_cursor_positions(&cursors);
+                    }
+                    return self.record_outcome(outcome, start_time);
+                }
             }
         }
     }
