@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
@@ -47,6 +47,8 @@ pub struct SessionContext {
     pub empty_scans: Arc<Mutex<BTreeMap<TableId, NodeSet>>>,
     /// Whether the binder has read a system table that lists definitions, roles or privileges.
     pub lists_catalog: Arc<AtomicBool>,
+    pub omits_optional_fences: bool,
+    pub has_optional_fence: Arc<AtomicBool>,
     /// What the binder has asked of `activity`.
     pub requested_activity: Arc<Mutex<ActivityFilter>>,
     pub activity: Option<Arc<ActivityReport>>,
@@ -73,6 +75,8 @@ impl SessionContext {
             node_selection: Arc::default(),
             empty_scans: Arc::default(),
             lists_catalog: Arc::default(),
+            omits_optional_fences: false,
+            has_optional_fence: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
             process_id: 0,
@@ -101,6 +105,15 @@ impl SessionContext {
 }
 
 impl BindContext for SessionContext {
+    fn confirm_fence(&self, is_in_view: bool) -> bool {
+        // The query log would show the error of a row that the view omits.
+        if is_in_view && !self.is_administrator {
+            return true;
+        }
+        self.has_optional_fence.store(true, Ordering::Relaxed);
+        !self.omits_optional_fences
+    }
+
     fn get_relation(&self, schema: Option<&str>, name: &str) -> Result<Option<CatalogRelation>> {
         if let Some(node) = &self.node
             && self.catalog.tables.contains_key(name)

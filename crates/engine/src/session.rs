@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
@@ -74,6 +75,9 @@ pub struct Session {
     pub(crate) excluded_homes: NodeSet,
     /// Set if the statement failed before any effect, because a definition changed since its binding.
     pub(crate) is_binding_outdated: bool,
+    /// A fence keeps filters and aggregates out of a join, so a statement first runs without any.
+    pub(crate) omits_optional_fences: bool,
+    pub(crate) has_optional_fence: Arc<AtomicBool>,
     /// Set in a session that runs the writes of another node's client.
     pub(crate) routed_binding: Option<Binding>,
     /// Whether the current statement is the only write of an implicit transaction.
@@ -115,6 +119,8 @@ impl Session {
             node_selection: Arc::default(),
             excluded_homes: NodeSet::new(),
             is_binding_outdated: false,
+            omits_optional_fences: false,
+            has_optional_fence: Arc::default(),
             routed_binding: None,
             is_whole_transaction: false,
             inlined_row_memory: Arc::default(),
@@ -323,7 +329,10 @@ impl Session {
         let (mut restart_count, remaining_read_count) = (0, self.transaction.remaining_read_count);
         self.excluded_homes = NodeSet::new();
         let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        // The writes before the run without fences, while that is tried.
+        let (mut earlier_writes, mut needs_fences) = (None, false);
         loop {
+            self.omits_optional_fences = earlier_writes.is_some();
             let statement = self.bind_command(command, parameters).await;
             if let Err(error) = self.node_selection.check_any_node_readable(&self.bound_catalog) {
                 self.node_selection = Arc::default();
@@ -335,6 +344,11 @@ impl Session {
                 continue;
             }
             let statement = statement?;
+            if !needs_fences && earlier_writes.is_none() && self.can_try_without_fences(&statement)
+            {
+                earlier_writes = Some(self.transaction.writes.clone());
+                continue;
+            }
             if let Some(description) = &command.description {
                 description.check_result_types(&statement)?;
             }
@@ -348,6 +362,14 @@ impl Session {
             self.is_binding_outdated |=
                 outcome.as_ref().is_err_and(cutwise_expression::select_portable_functions)
                     && self.transaction.routed.is_none();
+            let is_data_exception = |error: &Error| error.state.0.starts_with(b"22");
+            if outcome.as_ref().is_err_and(is_data_exception)
+                && self.transaction.routed.is_none()
+                && let Some(writes) = earlier_writes.take()
+            {
+                (self.transaction.writes, needs_fences) = (writes, true);
+                self.is_binding_outdated = true;
+            }
             match self.node_selection.get_next_excluded_homes() {
                 _ if restart_count >= MAX_RESTART_COUNT => return outcome,
                 Some(homes) => self.excluded_homes = homes,
@@ -358,6 +380,15 @@ impl Session {
             self.inlined_row_memory = Arc::default();
             restart_count += 1;
         }
+    }
+
+    /// An error on another home would fail the transaction there.
+    fn can_try_without_fences(&self, statement: &Statement) -> bool {
+        let is_routed = matches!(statement, Statement::Update(change) | Statement::Delete(change)
+            if change.home != Some(self.node.get_id()));
+        self.has_optional_fence.load(Ordering::Relaxed)
+            && !is_routed
+            && self.transaction.routed.is_none()
     }
 
     /// May be dropped at any point. Only a routed write or `ALTER CLUSTER` can commit here, which

@@ -79,6 +79,12 @@ pub trait BindContext {
         Err(Error::unsupported("FETCH without a session"))
     }
 
+    /// Whether to materialize a CTE or a set operand, so that no fallible expression reads a row that
+    /// it omits. That changes only errors, so a session may first try the statement without it.
+    fn confirm_fence(&self, _is_in_view: bool) -> bool {
+        true
+    }
+
     /// The value of `current_setting(name)`.
     fn get_setting(&self, _name: &str) -> Option<String> {
         None

@@ -184,3 +184,47 @@ async fn conditions_of_a_view_do_not_read_the_rows_that_an_inner_view_omits() {
         assert_eq!(run_statement(&mut session, "TABLE outer_view").await, "[1|1]", "{query}");
     }
 }
+
+/// Runs `script` while `s002`, which its statements exclude, is unreachable.
+async fn check_pruning(script: &str) {
+    let schema =
+        "CREATE TABLE readings (meter INT); CREATE TABLE meters (meter INT) WITH (nodes = 's000')";
+    let cluster = TestCluster::start(build_ring(), schema, 1).await.unwrap();
+    let setup = "INSERT INTO readings VALUES (1); INSERT INTO meters VALUES (1);
+        CREATE VIEW base AS SELECT r.cutwise_node AS node FROM readings r JOIN meters USING (meter);
+        CREATE VIEW first_site AS SELECT * FROM base WHERE substr(node, 2)::int < 1;
+        CREATE ROLE clerk NOACCESS PASSWORD 'first'; GRANT SELECT ON first_site TO clerk";
+    cluster.run_sql(NodeId(0), setup).await.unwrap();
+    [2, 3].into_iter().for_each(|index| cluster.crash_node(NodeId(index)));
+    crate::harness::check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fallible_filter_prunes_a_cte_with_two_uses() {
+    check_pruning(
+        "0: WITH c AS (SELECT substr(node, 2)::int AS site FROM base) SELECT count(*) FROM c a, c b WHERE a.site < 1 AND b.site < 1 => [1]",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "57P03")]
+async fn known_bug_fallible_filter_does_not_prune_an_inner_view_for_a_restricted_role() {
+    check_pruning("0@clerk: SELECT count(*) FROM first_site => [1]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_needs_a_fence_is_applied_once() {
+    let source = "WITH c AS (SELECT note::int AS id FROM notes JOIN kinds USING (kind)) \
+        SELECT id FROM c WHERE id = 7 AND EXISTS (TABLE c)";
+    crate::harness::check_on_new_cluster(&format!(
+        "0: CREATE TABLE kinds AS SELECT 1 AS kind => SELECT 1
+         0: CREATE TABLE notes AS SELECT * FROM (VALUES (1, '7'), (2, 'text')) v (kind, note) => SELECT 2
+         0: BEGIN; INSERT INTO counters VALUES (1); INSERT INTO counters {source} => INSERT 0 1
+         0: CREATE TABLE copied AS {source}; CREATE TEMP TABLE kept AS {source} => SELECT 1
+         0: UPDATE counters SET total = total + 1 WHERE cutwise_node = 's000' AND id IN ({source}); COMMIT => COMMIT
+         1: UPDATE counters SET total = total + 1 WHERE cutwise_node = 's000' AND id IN ({source}) => UPDATE 1
+         0: SELECT * FROM counters, copied, kept ORDER BY 1 => [1|0|7|7, 7|2|7|7]"
+    ))
+    .await;
+}

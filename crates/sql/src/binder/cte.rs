@@ -152,7 +152,13 @@ impl Binder<'_> {
                 // PostgreSQL materializes a CTE with several uses.
                 CteKind::Copied(Some(copies)) if copies.use_count > 1 => {
                     let is_copy = |operator: &Plan| copies.has_root(operator);
-                    plan = self.factory.fence_subqueries(plan, &is_copy, requires_valid_values)?;
+                    let confirm_fence = || self.context.confirm_fence(self.is_in_view);
+                    plan = self.factory.fence_subqueries(
+                        plan,
+                        &is_copy,
+                        requires_valid_values,
+                        &confirm_fence,
+                    )?;
                     continue;
                 }
                 _ => continue,

@@ -114,6 +114,7 @@ impl PlanFactory {
         plan: Plan,
         is_subquery: &dyn Fn(&Plan) -> bool,
         is_fallible: fn(&Expr) -> bool,
+        confirm_fence: &dyn Fn() -> bool,
     ) -> Result<Plan> {
         let mut has_fallible_call = false;
         plan.visit_operators(&mut |operator| {
@@ -124,13 +125,22 @@ impl PlanFactory {
         if !has_fallible_call {
             return Ok(plan);
         }
-        self.fence_below(Conditions::new(is_fallible, ColumnSet::new()), plan, is_subquery)
+        self.fence_below(
+            Conditions::new(is_fallible, ColumnSet::new()),
+            plan,
+            is_subquery,
+            confirm_fence,
+        )
     }
 
     /// Fences an operand of `INTERSECT` or `EXCEPT`, whose columns all become join keys, if it needs it.
-    pub(super) fn fence_set_operand(&mut self, plan: Plan) -> Result<Plan> {
+    pub(super) fn fence_set_operand(
+        &mut self,
+        plan: Plan,
+        confirm_fence: &dyn Fn() -> bool,
+    ) -> Result<Plan> {
         let conditions = Conditions::new(requires_valid_values, get_column_set(&plan));
-        if conditions.can_reach_omitted_rows(&plan, false) {
+        if conditions.can_reach_omitted_rows(&plan, false) && confirm_fence() {
             self.fence_plan(plan)
         } else {
             Ok(plan)
@@ -142,12 +152,15 @@ impl PlanFactory {
         mut conditions: Conditions,
         mut plan: Plan,
         is_subquery: &dyn Fn(&Plan) -> bool,
+        confirm_fence: &dyn Fn() -> bool,
     ) -> Result<Plan> {
         cutwise_runtime::check_cancellation()?;
         if let Plan::Marginals(_) = plan {
             return Ok(plan);
         }
-        let needs_fence = is_subquery(&plan) && conditions.can_reach_omitted_rows(&plan, false);
+        let needs_fence = is_subquery(&plan)
+            && conditions.can_reach_omitted_rows(&plan, false)
+            && confirm_fence();
         if needs_fence {
             conditions = Conditions::new(conditions.is_fallible, ColumnSet::new());
         }
@@ -164,7 +177,8 @@ impl PlanFactory {
             input_conditions[0] = conditions.translate_to_input(&plan, &join.left);
         }
         for (input, conditions) in plan.list_children_mut().into_iter().zip(input_conditions) {
-            *input = self.fence_below(conditions, std::mem::take(input), is_subquery)?;
+            *input =
+                self.fence_below(conditions, std::mem::take(input), is_subquery, confirm_fence)?;
         }
         if needs_fence { self.fence_plan(plan) } else { Ok(plan) }
     }

@@ -76,8 +76,9 @@ impl Binder<'_> {
         let (mut left, mut right) =
             (self.coerce_query(left, &types)?, self.coerce_query(right, &types)?);
         if *operator != SetOperator::Union && !self.is_in_factor_model {
-            left = self.factory.fence_set_operand(left)?;
-            right = self.factory.fence_set_operand(right)?;
+            let confirm_fence = || self.context.confirm_fence(self.is_in_view);
+            left = self.factory.fence_set_operand(left, &confirm_fence)?;
+            right = self.factory.fence_set_operand(right, &confirm_fence)?;
         }
         let is_intersection = *operator == SetOperator::Intersect;
         let plan = match operator {

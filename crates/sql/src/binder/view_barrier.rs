@@ -215,7 +215,8 @@ impl Binder<'_> {
             |expr: &Expr| !expr.is_constant() && (expr.can_fail() || expr.can_hit_limit());
         let is_subquery =
             |operator: &Plan| matches!(operator, Plan::Project { .. } | Plan::Aggregate(_));
-        relation.plan = self.factory.fence_subqueries(relation.plan, &is_subquery, is_fallible)?;
+        relation.plan =
+            self.factory.fence_subqueries(relation.plan, &is_subquery, is_fallible, &|| true)?;
         if self.barrier.mode == ViewMode::Inlined || !relation.plan.contains_operator(&omits_rows) {
             return Ok(relation);
         }
