@@ -108,7 +108,9 @@ impl Binder<'_> {
         self.check_table_privilege(&table, clauses.command)?;
         let (mut scan, mut scope) = self.build_scan(&table);
         // Queries omit the seeded rows of these nodes until they join, but a change must not skip them.
-        if table.pinned_nodes.is_none() && !self.context.is_local_scope() {
+        let includes_unstarted_nodes =
+            table.pinned_nodes.is_none() && !self.context.is_local_scope();
+        if includes_unstarted_nodes {
             scan.homes = scan.homes.union(&self.context.list_unstarted_nodes());
         }
         let old_row = Vec::from_iter(scan.get_fields().into_iter().take(table.columns.len()));
@@ -157,9 +159,11 @@ impl Binder<'_> {
                 Ok(plan.project(binder.factory.assign_ids(exprs)))
             })?;
         let has_home_predicate = plan_references(&plan, &home_column);
+        let named_home = self.find_named_unstarted_node(&plan);
         let plan = self.finish_plan(plan)?;
         let home = match list_modified_homes(&plan)[..] {
-            [] => None,
+            // Other scans of an unstarted node are empty, which can remove the scan of the target.
+            [] => named_home.filter(|_| has_home_predicate && includes_unstarted_nodes),
             [home] if has_home_predicate || home == self.context.get_current_node() => Some(home),
             _ if self.is_describing() => None,
             _ => {
@@ -173,6 +177,20 @@ impl Binder<'_> {
             }
         };
         Ok(Modification { table, home, plan, returning })
+    }
+
+    fn find_named_unstarted_node(&self, plan: &Plan) -> Option<NodeId> {
+        self.context.list_unstarted_nodes().iter().find(|&node| {
+            let (name, mut is_named) = (Some(self.context.get_node_name(node)), false);
+            plan.visit_operators(&mut |operator| {
+                for expr in operator.list_expressions() {
+                    expr.visit(&mut |part| {
+                        is_named |= part.as_literal().and_then(|value| value.as_text()) == name
+                    });
+                }
+            });
+            is_named
+        })
     }
 
     pub(super) fn create_confinement_error(
