@@ -94,15 +94,21 @@ async fn forced_removal_that_fails_leaves_a_migration_undecided() {
     declare_lost(&cluster, &format!("'s004,{name}' FORCE")).await;
     let removal = format!("0: {} FORCE => 40001", format_change(&[], &[4]).replace('\n', " "));
     let change_topology = async {
-        sleep(SECOND).await;
-        let previous = catalog.get_snapshot();
-        let change = CatalogChange::SetTopology {
-            expected_topology_version: previous.topology_version,
-            topology: previous.topology.clone(),
-        };
-        catalog.propose(change).await.unwrap();
+        loop {
+            sleep(SECOND / 2).await;
+            let previous = catalog.get_snapshot();
+            let change = CatalogChange::SetTopology {
+                expected_topology_version: previous.topology_version,
+                topology: previous.topology.clone(),
+            };
+            catalog.propose(change).await.unwrap();
+        }
     };
-    tokio::join!(check_script(&cluster, &removal), change_topology);
+    tokio::select! {
+        biased;
+        () = check_script(&cluster, &removal) => {}
+        _ = change_topology => {}
+    }
     cluster.start_node(candidate).await.unwrap();
     restart_home(&cluster).await;
     check_script(&cluster, "0: TABLE events => [1|new|old]").await;
