@@ -339,9 +339,10 @@ fn inline_scans(
                 );
                 return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
             }
-            let row_bytes = size_of::<Vec<Value>>() + size_of::<Value>() * relation.fields.len();
-            let byte_count =
-                row_bytes * relation.row_count() + relation.batch.count_referenced_bytes();
+            // A serialized plan repeats a shared text for each row.
+            let values = relation.batch.columns.iter().flat_map(|column| column.iter());
+            let byte_count = size_of::<Vec<Value>>() * relation.row_count()
+                + values.map(|value| value.estimate_bytes()).sum::<usize>();
             let reservation = context.resources.memory.reserve(byte_count * INLINED_ROW_COPY_COUNT);
             let reservation = reservation.map_err(|error| {
                 error.add_context("cannot send a temporary or uncommitted table; store its rows in a permanent one")

@@ -546,7 +546,7 @@ async fn removal_is_refused_while_a_returning_disk_may_have_rows_of_its_node() {
     lose_write(&cluster, "INSERT INTO events VALUES (5)").await;
     let removal = crate::stale_catalogs::format_change(&[], &[CENTRE.index()]);
     check_script(&cluster, "4: DELETE FROM events WHERE cutwise_node = 's004' => DELETE 2").await;
-    let error = cluster.run_sql(READER, &removal).await.err().expect("the node was removed");
+    let error = cluster.run_sql(READER, &removal).await.expect_err("the node was removed");
     assert!(error.message.contains("--acknowledge-loss s004"), "{error}");
     return_node(&cluster, FIRST).await;
     check_script(&cluster, "7: ALTER CLUSTER ACKNOWLEDGE LOSS 's004' => ALTER CLUSTER").await;

@@ -212,6 +212,17 @@ async fn compaction_removes_scattered_deleted_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_text_of_a_temporary_table_counts_for_each_row() {
+    let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 64 << 20;
+    let schema = "CREATE TABLE notes (note TEXT)";
+    let cluster = TestCluster::start_with(build_ring(), schema, 1, configure).await.unwrap();
+    let script = "
+        0: CREATE TEMP TABLE kept AS SELECT repeat('x', 20000) AS note FROM generate_series(1, 5000) => SELECT 5000
+        0: SELECT count(*) FROM kept JOIN notes USING (note) => 53200 cannot send a temporary";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn exported_segment_may_be_larger_than_the_memory_limit() {
     let schema = "CREATE TABLE readings (id BIGINT) WITH (nodes = 's000')";
     let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 64 << 20;

@@ -229,3 +229,12 @@ async fn temporary_rows_in_a_plan_count_against_the_memory_limit() {
         session.run_sql("SELECT count(*) FROM counters JOIN ids USING (id)").await.unwrap_err();
     assert!(error.state.as_str() == "53200" && error.message.contains("temporary"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "indexrelid => [1]")]
+async fn known_bug_array_beside_an_index_vector_has_shifted_subscripts() {
+    check_on_new_cluster(
+        "0: SELECT (coalesce(conkey, indkey::int2[]))[1] FROM pg_index JOIN pg_constraint ON conindid = indexrelid => [1]",
+    )
+    .await;
+}

@@ -174,6 +174,8 @@ async fn conditions_of_a_view_do_not_read_the_rows_that_an_inner_view_omits() {
         "SELECT * FROM north WHERE EXISTS (SELECT FROM pairs WHERE number = x)",
         "SELECT id, number FROM notes JOIN pairs ON number = note::int",
         "SELECT id, 1 AS x FROM notes WHERE note::int > 0",
+        "SELECT * FROM (SELECT id, x FROM notes, LATERAL (SELECT note::int AS x) l) q WHERE x = 1",
+        "SELECT * FROM (SELECT id, (SELECT note::int) AS x FROM people JOIN regions ON name = region) q WHERE x = 1",
         "SELECT id, 1 AS x FROM rare WHERE note::int > 0",
     ] {
         let definition = format!(

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwise_algebra::Plan;
+use cutwise_algebra::{Join, Plan};
 use cutwise_expression::{ColumnId, Expr, Function};
 use cutwise_types::Result;
 
@@ -81,6 +81,13 @@ impl Conditions {
         result
     }
 
+    /// As [`Self::translate_to_input`] for the left input, with the expressions of the correlated right one.
+    fn translate_correlation(&self, operator: &Plan, join: &Join) -> Self {
+        let mut conditions = self.clone();
+        join.right.visit_operators(&mut |operator| conditions.add_operator(operator));
+        conditions.translate_to_input(operator, &join.left)
+    }
+
     /// Whether a fallible call can move to rows that `plan` omits. `is_filtered` says whether the
     /// conditions have passed a filter, which may be unable to follow them.
     fn can_reach_omitted_rows(&self, plan: &Plan, is_filtered: bool) -> bool {
@@ -88,6 +95,18 @@ impl Conditions {
             _ if self.tested_columns.is_empty() => return false,
             Plan::Sort { offset, limit, .. } if *offset > 0 || limit.is_some() => return false,
             Plan::Join(_) if !self.fallible_calls.is_empty() => return true,
+            Plan::Join(join)
+                if is_correlated(&join.right)
+                    && !self.tested_columns.is_disjoint(&get_column_set(&join.right)) =>
+            {
+                if self
+                    .translate_correlation(plan, join)
+                    .can_reach_omitted_rows(&join.left, is_filtered)
+                {
+                    return true;
+                }
+                false
+            }
             Plan::Unnest { .. } => true,
             Plan::Aggregate(_) | Plan::Window(_) => is_filtered,
             _ => false,
@@ -173,8 +192,7 @@ impl PlanFactory {
         if let Plan::Join(join) = &plan
             && is_correlated(&join.right)
         {
-            join.right.visit_operators(&mut |operator| conditions.add_operator(operator));
-            input_conditions[0] = conditions.translate_to_input(&plan, &join.left);
+            input_conditions[0] = conditions.translate_correlation(&plan, join);
         }
         for (input, conditions) in plan.list_children_mut().into_iter().zip(input_conditions) {
             *input =

@@ -163,7 +163,18 @@ impl Binder<'_> {
         let plan = self.finish_plan(plan)?;
         let home = match list_modified_homes(&plan)[..] {
             // Other scans of an unstarted node are empty, which can remove the scan of the target.
-            [] => named_home.filter(|_| has_home_predicate && includes_unstarted_nodes),
+            [] => match named_home {
+                Some(home)
+                    if has_home_predicate && includes_unstarted_nodes && !self.is_describing() =>
+                {
+                    let message = format!(
+                        "node {} has not started, and may have seeded rows",
+                        self.context.get_node_name(home)
+                    );
+                    return Err(Error::new(SqlState::UNAVAILABLE, message));
+                }
+                _ => None,
+            },
             [home] if has_home_predicate || home == self.context.get_current_node() => Some(home),
             _ if self.is_describing() => None,
             _ => {

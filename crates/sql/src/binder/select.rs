@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_algebra::{Plan, SortKey, has_distinguishable_equal_values};
+use cutwise_algebra::{
+    Plan, SortKey, distinguishes_equal_values, has_distinguishable_equal_values,
+};
 use cutwise_expression::{Expr, Operand};
 use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast;
@@ -15,9 +17,12 @@ use super::naming::{derive_column_name, get_unqualified_name};
 use super::query::{BoundQuery, Ordering, build_sort_key};
 use super::recursion::reject_recursion;
 use super::scope::{Clause, Relation, ScopeColumn};
+use super::view_barrier::propagate_columns;
 use super::{Binder, check_depth, create_syntax_error, reject_features};
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error, fold_identifier};
 use crate::plan_factory::Ranking;
+use crate::predicate::{ColumnSet, references_any, references_only};
+use crate::properties::get_column_set;
 use crate::row_order::{OrderDemand, concatenate_keys};
 
 /// PostgreSQL's limit.
@@ -67,20 +72,35 @@ impl Output<'_> {
 
     /// Marks the partition keys of `windows` inside computed outputs, if equal keys can be
     /// distinguished. An outer filter on such an output then cannot remove a part of a partition.
-    fn mark_partition_keys(&mut self, windows: &[Plan]) {
-        let mut keys = BTreeMap::new();
+    fn mark_partition_keys(&mut self, input: &Plan, windows: &[Plan]) {
+        let (mut keys, mut unmarked_columns) = (BTreeMap::new(), ColumnSet::new());
         for operator in windows {
             let Plan::Window(window) = operator else { continue };
+            unmarked_columns.extend(get_column_set(operator));
+            unmarked_columns.extend(window.partition_by.iter().filter_map(Expr::as_column));
             let exprs = window.partition_by.iter();
             let exprs = exprs.filter(|key| has_distinguishable_equal_values(key.get_type()));
             keys.extend(
                 exprs.filter_map(|key| Some((key.as_column()?, key.clone().mark_fallible()))),
             );
         }
-        for expr in
-            self.list_expressions().filter(|expr| !keys.is_empty() && expr.as_call().is_some())
-        {
-            *expr = expr.clone().substitute_columns(&|id| keys.get(&id).cloned());
+        if keys.is_empty() {
+            return;
+        }
+        // The definition of a column of `input` or of a subquery may later replace that column.
+        let (mut computed_columns, is_derived) =
+            (ColumnSet::new(), |expr: &Expr, columns: &ColumnSet| {
+                distinguishes_equal_values(expr) || references_any(expr, columns)
+            });
+        propagate_columns(input, &is_derived, &mut computed_columns);
+        unmarked_columns.extend(&get_column_set(input) - &computed_columns);
+        for expr in self.list_expressions() {
+            if expr.as_call().is_some() {
+                *expr = expr.clone().substitute_columns(&|id| keys.get(&id).cloned());
+            }
+            if !references_only(expr, &unmarked_columns) {
+                *expr = expr.clone().mark_fallible();
+            }
         }
     }
 }
@@ -115,7 +135,7 @@ impl Binder<'_> {
             if let Some(predicate) = output.having.take() {
                 plan = binder.apply_predicate(plan, predicate)?;
             }
-            output.mark_partition_keys(&binder.get_level().windows);
+            output.mark_partition_keys(&plan, &binder.get_level().windows);
             plan = binder.apply_windows(plan)?;
             let is_distinct = select.distinct == Some(ast::Distinct::Distinct);
             plan = binder.apply_output(plan, &mut output, is_distinct)?;
