@@ -11,6 +11,9 @@
 sorts an object name by its OID. It refuses `min`, `max`, `greatest`, `least` and ordered-set aggregates of such names,
 and `CREATE TABLE AS` with either type. `indkey` is still printed and sent as an array.
 
+**Undone:** Refusing `oid` too broke copies of catalog tables, which release 7d8482e makes with the right values. An `oid` is
+stored as a `bigint`, and then compares as one.
+
 **Cost:** Those refusals, which a cast avoids.
 
 **Test:** `crates/differential/tests/slt/catalog_orders.slt`. Before the fix, 17 of its statements differed from

@@ -40,3 +40,16 @@ With `SEED=730519`, every answer was exact again:
 | Write acknowledgements, p99 | 242 to 268 ms | 256 to 358 ms |
 | The cluster's start | 10 to 14 s | 22 s |
 | CPU time after the start | 337 to 343 s | 353 to 373 s |
+
+With `SEED=915733`, after bug-write-after-isolation-is-in-doubt.md added a ping to most writes, every answer was exact again. In the second and
+third run of `a222d3c`, the machine's cores waited 25 s and 93 s for the host, against at most 4 s in the other runs.
+
+| | `7d8482e` | `a222d3c` |
+| --- | --- | --- |
+| First runs, median | 0.206, 0.206, 0.207 s | 0.208, 0.205, 0.207 s |
+| Peak, median | 0.246, 0.236, 0.238 s | 0.257, 0.269, 0.367 s |
+| Peak, p99 | 0.432, 0.396, 0.407 s | 0.479, 0.654, 0.954 s |
+| Write acknowledgements, median | 16, 16, 16 ms | 29, 33, 103 ms |
+| Write acknowledgements, p99 | 252, 246, 233 ms | 304, 467, 882 ms |
+| The cluster's start | 9, 13, 12 s | 20, 20, 20 s |
+| CPU time after the start | 327, 318, 322 s | 375, 384, 427 s |

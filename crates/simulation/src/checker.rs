@@ -86,7 +86,10 @@ fn check_snapshot(
     read_times: &[Option<Time>],
 ) -> Result<(), String> {
     let lost_disks = history.list_disks_lost_by_force(query.end_time);
-    if !query.warned_homes.is_subset(&lost_disks.union(&history.forcibly_removed_nodes)) {
+    let removed_nodes = history.forcibly_removed_nodes.iter();
+    let removed_nodes =
+        removed_nodes.filter(|&home| history.may_be_discarded(home, query.end_time));
+    if !query.warned_homes.is_subset(&lost_disks.union(&removed_nodes.collect())) {
         return Err(format!("warns of {:?} without their forced recovery", query.warned_homes));
     }
     let last_start_time = snapshot.last().map(|&number| history.writes[number].start_time);

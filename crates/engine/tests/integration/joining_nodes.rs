@@ -300,6 +300,8 @@ async fn no_modification_skips_the_seeded_rows_of_a_node_that_has_not_joined() {
     let script = "0: DELETE FROM events WHERE cutwise_node = 's006' => 57P03
                   0: DELETE FROM events WHERE cutwise_node = 's006' AND id IN (SELECT id FROM events WHERE cutwise_node = 's006') => 57P03
                   0: DELETE FROM events a USING events b WHERE a.cutwise_node = b.cutwise_node AND b.cutwise_node = 's006' => 57P03
+                  0: DELETE FROM events a USING events b WHERE a.cutwise_node LIKE '%6' AND b.cutwise_node = lower('S006') => 57P03
+                  0: DELETE FROM events WHERE cutwise_node = 's000' AND id = 's006' AND false => DELETE 0
                   0: UPDATE events SET id = 'b' WHERE cutwise_node LIKE '%6' => 57P03";
     let own_script = "6: DELETE FROM events WHERE cutwise_node = current_node() => 57P03
                       6: SET cutwise.scope = 'local' => SET

@@ -216,6 +216,16 @@ async fn known_bug_fallible_filter_does_not_prune_an_inner_view_for_a_restricted
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "no current copy")]
+async fn known_bug_fallible_filter_does_not_prune_a_cte_in_a_routed_transaction() {
+    check_pruning(
+        "1: BEGIN; INSERT INTO meters (cutwise_node, meter) VALUES ('s000', 2) => INSERT 0 1
+         1: WITH c AS (SELECT substr(node, 2)::int AS site FROM base) SELECT count(*) FROM c a, c b WHERE a.site < 1 AND b.site < 1 => [1]",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn write_that_needs_a_fence_is_applied_once() {
     let source = "WITH c AS (SELECT note::int AS id FROM notes JOIN kinds USING (kind)) \
         SELECT id FROM c WHERE id = 7 AND EXISTS (TABLE c)";

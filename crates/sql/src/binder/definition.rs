@@ -50,6 +50,7 @@ fn parse_retention(text: &str) -> Result<Option<Interval>> {
 fn choose_stored_type(data_type: &DataType) -> DataType {
     match data_type {
         DataType::Array(element_type) => choose_stored_type(element_type).to_array(),
+        DataType::Oid => DataType::BigInt,
         DataType::Varchar(Some(length)) if u64::from(*length) > MAX_VARCHAR_LENGTH => {
             DataType::Text
         }
@@ -146,7 +147,7 @@ impl Binder<'_> {
         for OutputColumn { name, data_type } in query.columns {
             check_column_name(&name)?;
             let element_type = data_type.get_element_type().unwrap_or(&data_type);
-            if *element_type == DataType::Oid || has_object_names(element_type) {
+            if has_object_names(element_type) {
                 return Err(Error::unsupported(format_args!(
                     "storing column \"{name}\" of type {} without a cast to bigint or text",
                     format_type_name(element_type)

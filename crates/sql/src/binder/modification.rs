@@ -11,9 +11,10 @@ use super::naming::get_target_column_name;
 use super::scope::{Clause, Relation, ScopeColumn};
 use super::table::find_column_indexes;
 use super::{Binder, create_syntax_error, reject_features};
+use crate::normalize::filter_homes;
 use crate::parser::fold_identifier;
 use crate::plan_factory::Ranking;
-use crate::predicate::{ColumnSet, references_any};
+use crate::predicate::{ColumnSet, derive_implied_predicate, references_any, references_only};
 use crate::properties::plan_references;
 use crate::{Modification, OutputColumn, Privilege, Returning};
 
@@ -159,7 +160,7 @@ impl Binder<'_> {
                 Ok(plan.project(binder.factory.assign_ids(exprs)))
             })?;
         let has_home_predicate = plan_references(&plan, &home_column);
-        let named_home = self.find_named_unstarted_node(&plan);
+        let named_home = self.find_selected_unstarted_node(&plan);
         let plan = self.finish_plan(plan)?;
         let home = match list_modified_homes(&plan)[..] {
             // Other scans of an unstarted node are empty, which can remove the scan of the target.
@@ -190,17 +191,34 @@ impl Binder<'_> {
         Ok(Modification { table, home, plan, returning })
     }
 
-    fn find_named_unstarted_node(&self, plan: &Plan) -> Option<NodeId> {
-        self.context.list_unstarted_nodes().iter().find(|&node| {
-            let (name, mut is_named) = (Some(self.context.get_node_name(node)), false);
-            plan.visit_operators(&mut |operator| {
-                for expr in operator.list_expressions() {
-                    expr.visit(&mut |part| {
-                        is_named |= part.as_literal().and_then(|value| value.as_text()) == name
-                    });
-                }
-            });
-            is_named
+    /// Returns an unstarted node that satisfies all conditions on some `cutwise_node` column of `plan`.
+    fn find_selected_unstarted_node(&self, plan: &Plan) -> Option<NodeId> {
+        let unstarted_nodes = self.context.list_unstarted_nodes();
+        unstarted_nodes.first()?;
+        let mut predicates = Vec::new();
+        plan.visit_operators(&mut |operator| {
+            if let Plan::Filter { .. } | Plan::Join(_) = operator {
+                let exprs = operator.list_expressions().into_iter();
+                predicates.extend(
+                    exprs
+                        .filter(|expr| *expr.get_type() == DataType::Boolean)
+                        .flat_map(|expr| expr.clone().split_conjuncts()),
+                );
+            }
+        });
+        let columns = plan.list_scans().into_iter().flat_map(|scan| &scan.columns);
+        columns.filter(|column| column.0 == ScanColumn::HomeName).find_map(|(_, field)| {
+            let home_column = ColumnSet::from([field.id]);
+            let tests = predicates
+                .iter()
+                .filter(|predicate| references_any(predicate, &home_column))
+                .filter_map(|predicate| {
+                    let exact = references_only(predicate, &home_column).then(|| predicate.clone());
+                    exact.or_else(|| derive_implied_predicate(predicate, &home_column))
+                });
+            let matches = tests
+                .filter_map(|test| filter_homes(&unstarted_nodes, &test, field, self.context).ok());
+            matches.reduce(|left, right| left.intersection(&right))?.first()
         })
     }
 

@@ -35,6 +35,7 @@ use constant_errors::ConstantErrors;
 use inline_projections::inline_projections;
 pub use node_lists::{evaluate_node_list, is_constant_relation};
 use prune_columns::prune_columns;
+pub(crate) use prune_homes::filter_homes;
 
 /// Preserves the output columns and their order.
 pub fn normalize_plan(

@@ -108,7 +108,7 @@ fn check_node_names(predicate: &Expr, field: &Field, context: &dyn BindContext) 
     }
 }
 
-fn filter_homes(
+pub(crate) fn filter_homes(
     homes: &NodeSet,
     predicate: &Expr,
     field: &Field,
