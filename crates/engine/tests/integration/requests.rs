@@ -238,3 +238,12 @@ async fn known_bug_array_beside_an_index_vector_has_shifted_subscripts() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"[2]\"")]
+async fn known_bug_exists_is_not_matched_with_its_grouping_key() {
+    check_on_new_cluster(
+        "0: SELECT count(k) FROM (SELECT EXISTS (SELECT WHERE a = 1) AS k FROM (VALUES (1)) v (a) GROUP BY GROUPING SETS ((EXISTS (SELECT WHERE a = 1)), (a))) q => [1]",
+    )
+    .await;
+}
