@@ -240,10 +240,11 @@ async fn known_bug_array_beside_an_index_vector_has_shifted_subscripts() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"[2]\"")]
+#[should_panic(expected = "left: \"[f, t]\"")]
 async fn known_bug_exists_is_not_matched_with_its_grouping_key() {
     check_on_new_cluster(
-        "0: SELECT count(k) FROM (SELECT EXISTS (SELECT WHERE a = 1) AS k FROM (VALUES (1)) v (a) GROUP BY GROUPING SETS ((EXISTS (SELECT WHERE a = 1)), (a))) q => [1]",
+        "0: CREATE TABLE g AS SELECT 1 AS a, 'x'::text AS t => SELECT 1
+         0: SELECT EXISTS (SELECT WHERE a = 1) FROM g GROUP BY GROUPING SETS (((EXISTS (SELECT WHERE a = 1))), (a, t)) ORDER BY 1 => [t, NULL]",
     )
     .await;
 }
