@@ -156,7 +156,12 @@ fn read_numeric(input: &mut &[u8]) -> Option<Result<Numeric>> {
     for _ in 0..group_count {
         digits += &format!("{:04}", input.try_get_u16().ok().filter(|&group| group < 10_000)?);
     }
-    let exponent = 4 * (i64::from(weight) + 1 - i64::from(group_count));
+    let mut exponent = 4 * (i64::from(weight) + 1 - i64::from(group_count));
+    // The last group of the greatest scale has one digit of padding.
+    if group_count > 0 && exponent == -i64::from(MAX_SCALE) - 1 {
+        digits.pop();
+        exponent += 1;
+    }
     let numeric = Numeric::from_scientific(digits.parse().ok()?, exponent);
     Some(numeric.map(|numeric| numeric.rescale(scale.into(), Rounding::TowardZero)))
 }
@@ -220,6 +225,14 @@ mod tests {
         let mut bytes = Vec::new();
         encode_binary_value(&value, data_type, &mut bytes);
         (value, bytes)
+    }
+
+    #[test]
+    fn numerics_at_the_limits_round_trip() {
+        for text in ["1e-16383", "-123e-16381", "9e131071"] {
+            let (value, bytes) = encode_text(text, &DataType::Numeric(None));
+            assert!(decode_binary_value(&bytes, &DataType::Numeric(None)).unwrap() == value);
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Finds the header and the delimiter of a CSV file from the table's column names.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use cutwise_types::{ColumnSchema, Error, Result, SqlState};
@@ -65,6 +66,17 @@ impl HeaderCandidate {
             && self.names.iter().all(|name| columns.iter().any(|column| column.name == *name))
     }
 
+    /// Finds a name that matches only without a delimiter at its end, or inside the only name.
+    fn find_delimited_name(&self, columns: &[ColumnSchema]) -> Option<&str> {
+        let delimiters = DELIMITERS.map(char::from);
+        self.names.iter().map(|name| name.trim()).find(|name| {
+            !self.is_quoted
+                && find_column(name, columns).is_some_and(|index| columns[index].name != *name)
+                && (name.trim_matches(delimiters) != *name
+                    || self.names.len() == 1 && name.contains(delimiters))
+        })
+    }
+
     /// Whether this line may be the header, and `row` one of its rows: it is no title, fills as many
     /// fields, and names a column that `row` does not.
     fn may_precede_row(&self, row: &Self, columns: &[ColumnSchema]) -> bool {
@@ -88,7 +100,9 @@ fn find_header(
     options: FileOptions,
 ) -> Result<HeaderCandidate> {
     let mut lines = list_candidates(prefix, options);
-    lines.sort_by_key(|line| line.line_number);
+    // Names match without their punctuation, which includes the other delimiters.
+    lines
+        .sort_by_key(|line| (line.line_number, !line.is_exact(columns), Reverse(line.names.len())));
     let best_rank = lines.iter().filter_map(|line| line.compute_rank(columns)).max();
     let mut candidates =
         lines.iter().filter(|line| best_rank.is_some() && line.compute_rank(columns) == best_rank);
@@ -113,6 +127,15 @@ fn find_header(
             "lines {} and {} could both be the header; remove the title or repeated header, or move the row below line {MAX_HEADER_LINE_NUMBER}",
             header.line_number.min(other.line_number),
             header.line_number.max(other.line_number)
+        );
+        return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+    }
+    if options.delimiter.is_none()
+        && let Some(name) = header.find_delimited_name(columns)
+    {
+        let message = format!(
+            "line {}: the name {name:?} may contain the delimiter; pass --delimiter",
+            header.line_number
         );
         return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
     }

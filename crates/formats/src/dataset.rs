@@ -3,7 +3,7 @@
 
 use std::path::{Component, Path, PathBuf};
 
-use cutwise_types::{ColumnSchema, Error, Result, SqlState, Value};
+use cutwise_types::{ColumnSchema, DataType, Error, Result, SqlState, Value};
 use percent_encoding::percent_decode_str;
 
 use crate::column_match::{create_extra_column_error, find_column};
@@ -81,7 +81,7 @@ pub fn parse_partition_values(
     let (root, path) = (root?, path?);
     let mut values: Vec<(usize, Value)> = Vec::new();
     let mut may_be_unrelated = false;
-    for directory in path.ancestors().skip(1) {
+    for (child, directory) in path.ancestors().zip(path.ancestors().skip(1)) {
         let is_below_root = directory != root && directory.starts_with(&root);
         let Some((name, text)) =
             directory.file_name().and_then(|name| name.to_str()?.split_once('='))
@@ -117,6 +117,19 @@ pub fn parse_partition_values(
             return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
         }
         let column = &columns[index];
+        if is_below_root
+            && child != path
+            && child.file_name().is_some_and(|name| !name.as_encoded_bytes().contains(&b'='))
+            && matches!(column.data_type, DataType::Text | DataType::Varchar(_))
+            && options.named_column != Some(&column.name)
+            && text != NULL_PARTITION
+        {
+            let message = format!(
+                "the value of column \"{name}\" may continue in the directory below {}; write the slash as %2F, or load that directory by itself",
+                directory.display()
+            );
+            return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+        }
         let value = match &*text {
             NULL_PARTITION => Ok(Value::Null),
             text => TextParser::new(options).parse_text(text, &column.name, &column.data_type),

@@ -146,7 +146,10 @@ impl Record {
                 break;
             } else if byte == b'\\' {
                 match &input[position + 1..] {
-                    [] => {}
+                    [] => {
+                        self.end_field(&input[field_start..position] != null_text);
+                        return self.end_record(input, input.len(), is_end);
+                    }
                     [b'.', rest @ ..]
                         if position > 0 || !matches!(rest, [] | [b'\r' | b'\n', ..]) =>
                     {

@@ -212,7 +212,8 @@ pub fn has_month_name(text: &str) -> bool {
 fn ends_without_unit(interval: &str) -> bool {
     let mut words = interval.trim_start_matches('@').split_whitespace();
     let last_word = words.rfind(|word| !word.eq_ignore_ascii_case("ago"));
-    last_word.is_some_and(|word| word.parse::<f64>().is_ok_and(|number| number != 0.0))
+    let ending = last_word.and_then(|word| word.rsplit(char::is_alphabetic).next());
+    ending.is_some_and(|text| text.parse::<f64>().is_ok_and(|number| number != 0.0))
 }
 
 /// Parses a whole number with an exponent, unless a spreadsheet may have removed its last digits.

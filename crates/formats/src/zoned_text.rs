@@ -28,11 +28,17 @@ pub fn parse_zoned_text(text: &str, data_type: &DataType) -> Result<Value> {
 fn ends_with_time_range(text: &str) -> bool {
     /// The start of 1976. Earlier offsets could have any minutes and seconds.
     const FIRST_REGULAR_TIME: i64 = 189_302_400_000_000;
-    let Some((start, end)) = text.rsplit_once('-').filter(|(start, _)| start.contains(':')) else {
-        return false;
-    };
+    let Some((start, end)) = text.rsplit_once('-') else { return false };
+    let start_time = start.trim().rsplit_once([' ', 'T']).map_or("", |(_, time)| time);
+    let is_compact = |time: &str| time.len() == 4 && time.parse::<u32>().is_ok();
     let fields: Option<Vec<u32>> =
-        end.trim().split([':', '.']).map(|field| field.parse().ok()).collect();
+        if is_compact(end.trim()) && (is_compact(start_time) || start_time.contains(':')) {
+            end.trim().parse().ok().map(|time: u32| vec![time / 100, time % 100])
+        } else if start.contains(':') {
+            end.trim().split([':', '.']).map(|field| field.parse().ok()).collect()
+        } else {
+            None
+        };
     let is_historical = || {
         let time = parse_value(start, &DataType::Timestamp).ok().and_then(|time| time.as_integer());
         time.is_some_and(|time| time < FIRST_REGULAR_TIME)
@@ -69,9 +75,25 @@ fn remove_offset_prefix(text: &str) -> Result<Cow<'_, str>> {
         if is_one_of(&["gmt", "utc"]) {
             return Ok(format!("{before_name} {offset}").into());
         }
-        let message =
-            format!("the time zone of \"{text}\" is ambiguous: write only its offset from UTC");
-        return Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message));
+        return Err(create_ambiguous_zone_error(text));
     }
-    Ok(text.into())
+    if has_unsigned_offset(text) { Err(create_ambiguous_zone_error(text)) } else { Ok(text.into()) }
+}
+
+/// Whether a zone such as `CET1` follows the time. SQL input counts its offset westwards.
+fn has_unsigned_offset(text: &str) -> bool {
+    let after_hours = text.split_once(':').map_or("", |(_, remainder)| remainder);
+    after_hours.split_whitespace().any(|word| {
+        let zone = word.trim_start_matches(|character| matches!(character, '0'..='9' | ':' | '.'));
+        let offset = zone.trim_start_matches(|character: char| character.is_ascii_alphabetic());
+        offset.starts_with(|character: char| character.is_ascii_digit())
+            && offset.replace(':', "").parse::<u32>().is_ok_and(|offset| offset > 0)
+            && !has_month_name(&zone[..zone.len() - offset.len()])
+    })
+}
+
+fn create_ambiguous_zone_error(text: &str) -> Error {
+    let message =
+        format!("the time zone of \"{text}\" is ambiguous: write only its offset from UTC");
+    Error::new(SqlState::INVALID_DATETIME_FORMAT, message)
 }

@@ -118,3 +118,10 @@ fn csv_end_marker_without_a_line_break_is_a_value() {
     let batch = CopyDecoder::new(csv, false, columns, TimeZone::UTC).decode_chunk(b"a\n\\.", true);
     assert_eq!(batch.unwrap().to_rows(), [[Value::from("a")], [Value::from("\\.")]]);
 }
+
+#[test]
+fn final_backslash_is_not_part_of_the_null_marker() {
+    let encoding = CopyEncoding::Text { delimiter: b'\t', null_text: String::new() };
+    let rows = decode_in_chunks(&encoding, b"note\tid\na\t\\", 1).unwrap();
+    assert_eq!(rows, [["a".into(), Value::Null]]);
+}

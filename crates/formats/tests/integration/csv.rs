@@ -201,3 +201,17 @@ fn exported_value_that_names_more_columns_is_not_taken_for_the_header() {
     let result = read_csv("name\nnorth\nday;kwh\n", FileOptions::default());
     assert_error(result, "lines 1 and 3 could both be the header");
 }
+
+#[test]
+fn delimiter_is_not_taken_for_punctuation_of_a_name() {
+    let options = FileOptions { ignores_extra_columns: true, ..FileOptions::default() };
+    for content in ["name;;\r\nx;;\r\n", "name\t\nx\t\n", ";name\n0;x\n", "#|name\n1|x\n"] {
+        assert_eq!(read_csv(content, options).unwrap(), ["x"]);
+    }
+    for content in ["na;me\nx;1\n", "meter_id,name;;\n1,x;;\n", "|name,kwh\n|x,1\n"] {
+        assert_error(read_csv(content, options), "pass --delimiter");
+    }
+    assert_eq!(read_csv("\"na;me\"\nx;1\n", options).unwrap(), ["x;1"]);
+    let options = FileOptions { delimiter: Some(b','), ..options };
+    assert_eq!(read_csv("na;me\nx;1\n", options).unwrap(), ["x;1"]);
+}

@@ -70,3 +70,13 @@ fn partition_column_above_the_argument_is_never_omitted() {
     assert_error(read_path("batch/0.parquet"), "may supply column \"day\"");
     assert_eq!(read_path("site=a/../site=b/0.parquet").unwrap(), ["2025-04-03|1|b"]);
 }
+
+#[test]
+fn text_partition_value_is_not_cut_at_an_unescaped_slash() {
+    for name in ["site=132/22kV/0.parquet", "site=132/22kV/day=2025-04-03/0.parquet"] {
+        let root = tempfile::tempdir().unwrap();
+        write_part(root.path(), name, 1);
+        assert_error(read_dataset(root.path()), "write the slash as %2F");
+        assert!(read_dataset(&root.path().join("site=132")).unwrap()[0].ends_with("|132"));
+    }
+}

@@ -127,3 +127,37 @@ fn csv_may_start_and_end_with_the_parquet_signature() {
     let rows = read_csv("PAR1\nvalue PAR1", [("par1", DataType::Text)], None);
     assert_eq!(rows.unwrap(), "value PAR1");
 }
+
+#[test]
+fn compact_spellings_of_ambiguous_times_are_errors() {
+    for text in ["1h30", "2h05", "1d12", "1h30 ago", "1h1.5"] {
+        assert_error(read_value(text, DataType::Interval), "add its unit");
+    }
+    for (text, expected) in
+        [("1h00", "01:00:00"), ("1d 2:30", "1 day 02:30:00"), ("1-2", "1 year 2 mons")]
+    {
+        assert_eq!(read_value(text, DataType::Interval).unwrap(), expected);
+    }
+    let read_time = |time| read_value(&format!("2025-01-31 {time}"), DataType::Timestamp);
+    for time in ["0800-0815", "1300-1400", "08:00-0815"] {
+        assert_error(read_time(time), "range");
+    }
+    for time in ["12:00 CET1", "12:00 GMT2", "12:00UTC02"] {
+        assert_error(read_time(time), "ambiguous");
+    }
+    for time in ["0700-0500", "08:30-0330", "07:00-05", "12:00 UTC0"] {
+        assert_eq!(read_time(time).unwrap(), "2025-01-31 12:00:00");
+    }
+    for text in ["12:00 31-Jan-2025", "12:00 2025-01-31"] {
+        let result = read_value(text, DataType::Timestamp);
+        assert!(!result.is_err_and(|error| error.message.contains("range of times")), "{text}");
+    }
+}
+
+#[test]
+fn longest_exported_interval_is_loaded() {
+    for text in ["2147483648:00:00", "2562047788:00:54.775807", "-2562047788:00:54.775807"] {
+        assert_eq!(read_value(text, DataType::Interval).unwrap(), text);
+    }
+    assert_error(read_value("2562047789:00:00", DataType::Interval), "out of range");
+}

@@ -353,13 +353,19 @@ pub fn parse_time(text: &str) -> FieldResult<i64> {
         _ => return Err(FieldError::Syntax),
     };
     let (seconds, fraction) = split_fraction(seconds)?;
-    let (hours, minutes, seconds) =
-        (parse_digits(hours)?, parse_digits(minutes)?, parse_digits(seconds)?);
+    let hours = match parse_digits(hours) {
+        Err(FieldError::Range) => hours.parse::<u32>().map_err(|_| FieldError::Range)?.into(),
+        result => result?,
+    };
+    let (minutes, seconds) = (parse_digits(minutes)?, parse_digits(seconds)?);
     if minutes > 59 || seconds > 60 {
         return Err(FieldError::Range);
     }
     let whole_seconds = (hours * 60 + minutes) * 60 + seconds;
-    Ok(whole_seconds * MICROSECONDS_PER_SECOND + (fraction * 1e6).round_ties_even() as i64)
+    whole_seconds
+        .checked_mul(MICROSECONDS_PER_SECOND)
+        .and_then(|time| time.checked_add((fraction * 1e6).round_ties_even() as i64))
+        .ok_or(FieldError::Range)
 }
 
 /// Parses a sign followed by `h`, `hhmm` or `h:m[:s]` to microseconds.
