@@ -13,7 +13,7 @@ use crate::Store;
 use crate::context::create_refusal;
 use crate::divergence::describe_lineage;
 use crate::home::lost_rows::list_stored_ids;
-use crate::local::fetcher::{read_rows, read_segment_chunk};
+use crate::local::fetcher::{read_segment_chunk, serve_rows};
 use crate::local::id_sets::poll_set_download;
 use crate::protocol::Request;
 use crate::read_lease::grant_read_lease;
@@ -100,7 +100,9 @@ impl Store {
             Request::CatchUp(position) if !is_to_home => {
                 encode_reply(handlers::catch_up(context, copy, source, position).await?)
             }
-            Request::ReadRows(request) => encode_reply(read_rows(copy, request).await?),
+            Request::ReadRows(request) => {
+                encode_reply(serve_rows(context, copy, source, request).await?)
+            }
             Request::ReadSegment { id, offset } => {
                 encode_reply(read_segment_chunk(copy, id, offset)?)
             }

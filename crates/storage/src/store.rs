@@ -400,7 +400,12 @@ impl Store {
 
     /// Returns the copy of the fragment of `home`, which starts empty if there is none.
     pub(crate) fn open_copy(&self, home: NodeId) -> Arc<LocalCopy> {
-        let start_empty_copy = || self.start_copy(home, self.create_empty_state(home));
+        let start_empty_copy = || {
+            let mut state = self.create_empty_state(home);
+            // An absent log may have been lost, unless `set_configuration` makes this node a candidate.
+            state.log.set_integrity(Integrity::Damaged);
+            self.start_copy(home, state)
+        };
         self.shared.copies.lock().entry(home).or_insert_with(start_empty_copy).clone()
     }
 

@@ -164,7 +164,7 @@ impl Table {
 
     /// Makes the live rows of the segment `id` missing.
     pub fn discard_segment(&mut self, id: SegmentId) {
-        let has_id = |stored: &mut StoredPart| matches!(&stored.part.rows, PartRows::Segment(segment) if segment.id() == id);
+        let has_id = |stored: &mut StoredPart| matches!(&stored.part.rows, PartRows::Segment(segment) if segment.id() == id && segment.is_corrupted());
         for stored in self.parts.extract_if(.., has_id) {
             self.missing.insert_set(list_live_ids(&stored.part));
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_runtime::{run_blocking, run_compute};
-use cutwise_segment::{Segment, SegmentId};
+use cutwise_segment::{PartRows, Segment, SegmentId};
 use cutwise_transport::Class;
 use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -209,11 +209,11 @@ pub(crate) async fn download_segment(
     source: NodeId,
     id: SegmentId,
 ) -> Result<HeldSegment> {
-    if let Some(segment) = copy.segments.hold_segment(id) {
+    if let Some(segment) = copy.segments.hold_intact_segment(id).await? {
         return Ok(segment);
     }
     let _download = copy.segments.download_lock.lock().await;
-    if let Some(segment) = copy.segments.hold_segment(id) {
+    if let Some(segment) = copy.segments.hold_intact_segment(id).await? {
         return Ok(segment);
     }
     let timeout = context.get_download_timeout(source, CHUNK_BYTES * CHUNK_WINDOW);
@@ -268,8 +268,45 @@ pub(crate) fn read_segment_chunk(
     Ok(SegmentChunk { segment_bytes, compressed_content: compressed.into() })
 }
 
+/// Answers the request of `peer`. A large row becomes a segment, which the peer downloads in chunks:
+/// one reply would block the link, and each retry would queue another.
+pub(crate) async fn serve_rows(
+    context: &Context,
+    copy: &LocalCopy,
+    peer: NodeId,
+    request: RowRequest,
+) -> Result<PartImage> {
+    let image = read_rows(copy, request).await?;
+    if !matches!(&image.rows, RowsReference::Inline(bytes) if bytes.len() > MAX_SLICE_BYTES) {
+        return Ok(image);
+    }
+    let encode = move || {
+        let stored = image
+            .restore_part(&|_| None)?
+            .map_err(|_| Error::internal("an inline part has no rows"))?;
+        let bytes = match &stored.part.rows {
+            PartRows::Memory(batch) if stored.erased_row_count == 0 => Some(Segment::encode(batch)),
+            _ => None,
+        };
+        Ok((stored, bytes))
+    };
+    let (mut stored, bytes) = run_compute(encode).await?;
+    // A full disk may have the only copy of the row, and so still sends it inline.
+    if let Some(bytes) = bytes
+        && let Ok(segment) = copy.segments.store_segment(bytes).await
+    {
+        stored.part.rows = PartRows::Segment(Segment::clone(&segment));
+        let timeout = context.get_download_timeout(peer, segment.count_bytes());
+        context.spawn_task(async move {
+            tokio::time::sleep(timeout).await;
+            drop(segment);
+        });
+    }
+    run_compute(move || Ok(PartImage::from_part(&stored))).await
+}
+
 /// Returns the part with the requested row if it fits the gap, and otherwise a slice of it.
-pub(crate) async fn read_rows(copy: &LocalCopy, request: RowRequest) -> Result<PartImage> {
+async fn read_rows(copy: &LocalCopy, request: RowRequest) -> Result<PartImage> {
     let RowRequest { seed_checksum, incarnation_id, table, row_id, gap } = request;
     let fragment = copy.read_state().get_latest_fragment()?;
     if fragment.seed_checksum != seed_checksum {
@@ -328,7 +365,7 @@ fn slice_part(stored: &StoredPart, row_ids: Range<u64>) -> Result<StoredPart> {
 
 #[cfg(test)]
 mod tests {
-    use cutwise_segment::{Part, PartRows};
+    use cutwise_segment::Part;
     use cutwise_types::{Batch, Value, mix_bits};
 
     use super::*;

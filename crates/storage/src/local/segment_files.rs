@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cutwise_disk::Disk;
 use cutwise_runtime::{check_cancellation, run_blocking, run_compute, yield_if_preempted};
 use cutwise_segment::{KeyIndex, Segment, SegmentId};
-use cutwise_types::{Error, NodeId, Result};
+use cutwise_types::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 
@@ -81,6 +81,24 @@ impl SegmentFiles {
         self.registry.lock().get(&id).cloned()
     }
 
+    /// As [`Self::hold_segment`], for new rows: a damaged segment counts as absent.
+    pub async fn hold_intact_segment(&self, id: SegmentId) -> Result<Option<HeldSegment>> {
+        let Some(segment) = self.hold_segment(id) else { return Ok(None) };
+        let files = self.clone();
+        run_blocking(move || files.detect_damage(id)).await?;
+        Ok(Some(segment).filter(|segment| !segment.is_corrupted()))
+    }
+
+    /// Marks a registered segment as corrupted if its file or its mapping is damaged. Blocking.
+    fn detect_damage(&self, id: SegmentId) -> Result<()> {
+        let Some(segment) = self.hold_segment(id) else { return Ok(()) };
+        match self.verify_file(id).and_then(|()| segment.verify()) {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED => segment.mark_corrupted(),
+            result => result?,
+        }
+        Ok(())
+    }
+
     /// Checks every byte of a file. Blocking.
     pub fn verify_file(&self, id: SegmentId) -> Result<()> {
         let name = get_segment_name(self.home, id);
@@ -110,7 +128,11 @@ impl SegmentFiles {
         let (files, guard) = (self.clone(), self.lock_files().await);
         run_blocking(move || {
             let _guard = guard;
-            Ok(files.register_segment(write_segment(&*files.disk, write_file, files.home, bytes)?))
+            let segment = write_segment(&*files.disk, write_file, files.home, bytes)?;
+            // An earlier segment with this content still maps the replaced file.
+            files.detect_damage(segment.id())?;
+            files.unregister_corrupted_segment(segment.id());
+            Ok(files.register_segment(segment))
         })
         .await
     }
@@ -150,8 +172,11 @@ impl SegmentFiles {
     }
 
     /// Leaves the file, which a download of the same segment replaces.
-    pub fn unregister_segment(&self, id: SegmentId) {
-        self.registry.lock().remove(&id);
+    pub fn unregister_corrupted_segment(&self, id: SegmentId) {
+        let mut registry = self.registry.lock();
+        if registry.get(&id).is_some_and(|segment| segment.is_corrupted()) {
+            registry.remove(&id);
+        }
     }
 
     /// Forgets and returns the segments that are neither held nor in `used_ids`.

@@ -237,7 +237,7 @@ impl CopyState {
 
     pub fn discard_segment(&mut self, table: TableId, id: SegmentId) {
         self.fragment.get_table_mut(table).discard_segment(id);
-        self.segments.unregister_segment(id);
+        self.segments.unregister_corrupted_segment(id);
         self.latest.set(None);
     }
 
