@@ -124,6 +124,7 @@ async fn write_backup(
         path.symlink_metadata().ok().is_none_or(|metadata| metadata.is_file()),
         "it exists, but is not a regular file"
     );
+    check_replacement(client, &header.node, path).await?;
     let mut encoder =
         zstd::Encoder::new(create_file_beside(path)?, zstd::DEFAULT_COMPRESSION_LEVEL)?;
     encoder.include_checksum(true)?;
@@ -149,7 +150,19 @@ async fn write_backup(
         encoder.write_all(&chunk)?;
     }
     copied.check_types(client).await?;
+    check_replacement(client, &header.node, path).await?;
     Ok(persist_file(encoder.finish()?, path)?)
+}
+
+/// Fails if an earlier backup at `path` may have rows that a forced recovery has lost on `node`.
+async fn check_replacement(client: &Client, node: &str, path: &Path) -> Result<()> {
+    let query = "SELECT 1 FROM cutwise.nodes WHERE node = $1 AND may_lack_writes";
+    ensure!(
+        !path.exists() || client.query_opt(query, &[&node]).await?.is_none(),
+        "the rows of node {node} may lack acknowledged writes, which the existing file may have; \
+         choose another file name"
+    );
+    Ok(())
 }
 
 /// Runs in one transaction, which commits only after the checksum has been verified.

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::level_filters::LevelFilter;
 
 use crate::addresses::{ListenAddresses, LoopbackConnector};
+use crate::commands::seed::check_seed_completion;
 use crate::configuration::{CREDENTIALS_DIRECTORY, ClusterDefinition};
 use crate::credentials::read_roles;
 use crate::memory_limit::choose_default_memory_limit;
@@ -144,6 +145,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     let roles = read_roles(&credentials_directory)?;
     let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::open(&arguments.data_dir)?);
     let describe_failure = || format!("cannot start on {}", arguments.data_dir.display());
+    check_seed_completion(&*disk).with_context(describe_failure)?;
     let (id, genesis) = {
         let stored = load_stored_catalog(&disk).await.with_context(describe_failure)?;
         definition.resolve_node(&arguments.id, roles, stored.as_ref())?

@@ -1,6 +1,7 @@
 //! `cutwise seed`: prepares one node's disk before its first start.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -11,6 +12,9 @@ use tokio_util::sync::CancellationToken;
 use crate::configuration::ClusterDefinition;
 use crate::file_arguments::FileArguments;
 use crate::seeding::{list_fragment_files, list_holders, seed_disks};
+
+/// Exists in a data directory from before the first seeded file until after the last.
+const INCOMPLETE_SEED_FILE: &str = "incomplete-seed";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -46,6 +50,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         list_fragment_files(&arguments.bundle, arguments.file_options.to_options(), &catalog)?;
     let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::open(&data_directory)?);
     ensure!(disk.list_files()?.is_empty(), "{} is not empty", data_directory.display());
+    disk.replace_file(INCOMPLETE_SEED_FILE, &[])?;
     let result = seed_disks(
         &catalog,
         &files,
@@ -53,8 +58,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
         &CancellationToken::new(),
     );
     if result.is_err() {
-        disk.list_files()?.iter().try_for_each(|name| disk.remove_file(name))?;
+        let mut names = disk.list_files()?.into_iter().filter(|name| name != INCOMPLETE_SEED_FILE);
+        names.try_for_each(|name| disk.remove_file(&name))?;
     }
+    disk.remove_file(INCOMPLETE_SEED_FILE)?;
+    File::open(&data_directory)?.sync_all()?;
     println!("wrote {} rows of {} to {}", result?, home_names.join(", "), data_directory.display());
+    Ok(())
+}
+
+pub fn check_seed_completion(disk: &dyn Disk) -> Result<()> {
+    ensure!(
+        disk.read_file(INCOMPLETE_SEED_FILE)?.is_none(),
+        "`cutwise seed` has not finished, so rows are missing; empty the directory and seed it again"
+    );
     Ok(())
 }

@@ -2,7 +2,9 @@
 
 use std::io::Write;
 
-use crate::harness::{Workspace, assert_failure};
+use serde_json::json;
+
+use crate::harness::{Node, Workspace, assert_failure, wait_until};
 
 #[test]
 fn load_stores_nothing_if_a_column_changes_its_type_while_the_file_is_read() {
@@ -42,6 +44,32 @@ fn backup_of_a_node_that_is_no_home_fails_and_keeps_the_earlier_file() {
     assert_failure(result, "has no fragment on node b");
     assert_eq!(std::fs::read(workspace.get_path("backup")).unwrap(), b"earlier");
     workspace.run_cutwise(&[&arguments[..], &["--node=c"]].concat()).unwrap();
+}
+
+#[test]
+fn backup_that_may_lack_writes_replaces_no_file() {
+    let workspace = Workspace::new();
+    let nodes = ["a", "b", "c", "d", "e"].map(|id| json!({"id": id}));
+    let links = ["ab", "bc", "ca", "cd", "de", "ec"].map(|ends| {
+        json!({"source": ends[..1], "target": ends[1..], "bandwidth_bps": 2e8, "latency_ms": 1})
+    });
+    let topology = json!({"nodes": nodes, "links": links});
+    workspace.write_file("bundle/topology.json", topology.to_string());
+    let cluster = workspace.start_cluster();
+    let dsn = &cluster.nodes[2].dsn;
+    let run_backup = |file| {
+        workspace.run_cutwise(&["backup", "--dsn", dsn, "--table=readings", "--node=a", file])
+    };
+    cluster.nodes[..2].iter().for_each(Node::kill_process);
+    wait_until("the nodes are declared lost", || {
+        workspace.run_cutwise(&["recover", "--dsn", dsn, "--lost=a,b", "--force"]).is_ok()
+    });
+    wait_until("the replica is readable", || run_backup("new").is_ok());
+    workspace.write_file("old", "earlier");
+    assert_failure(run_backup("old"), "choose another file name");
+    assert_eq!(std::fs::read(workspace.get_path("old")).unwrap(), b"earlier");
+    workspace.run_cutwise(&["recover", "--dsn", dsn, "--acknowledge-loss=a"]).unwrap();
+    run_backup("old").unwrap();
 }
 
 #[test]

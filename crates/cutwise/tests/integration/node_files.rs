@@ -51,6 +51,21 @@ fn seeded_directory_is_refused_with_another_schema_or_node() {
 }
 
 #[test]
+fn directory_of_an_interrupted_seed_is_refused() {
+    let workspace = Workspace::new();
+    workspace.run_cutwise(&["credentials", "--topology=bundle/topology.json"]).unwrap();
+    let path = workspace.get_path("bundle/data/a/readings.csv");
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let arguments = ["seed", "--bundle=bundle", "--id=a", "--data-dir=a"];
+    let mut seed = Process::spawn(&mut workspace.build_command(&arguments));
+    // The pipe opens when the command starts to read the rows.
+    let _pipe = fs::File::options().write(true).open(&path).unwrap();
+    seed.stop_with(libc::SIGKILL);
+    check_refused_start(&workspace, "a", "a", "`cutwise seed` has not finished");
+}
+
+#[test]
 fn node_keeps_its_index_with_a_reordered_topology_file() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster();

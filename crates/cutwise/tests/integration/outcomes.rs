@@ -128,3 +128,35 @@ fn backup_succeeds_only_if_it_can_be_restored() {
     workspace.run_cutwise(&["restore", "--dsn", &node.dsn, "a.backup"]).unwrap();
     assert_eq!(node.run_sql("SELECT length(body) FROM notes").unwrap(), "17000000");
 }
+
+#[test]
+fn repeated_load_replaces_damaged_segments_with_its_content() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let (home, reader) = (&cluster.nodes[0], &cluster.nodes[1]);
+    let rows = "SELECT md5(i::text) FROM generate_series(1, 20000) i";
+    home.run_sql(&format!("CREATE TABLE earlier AS {rows}")).unwrap();
+    let is_large_segment = |path: &std::path::PathBuf| {
+        path.extension().is_some_and(|extension| extension == "segment")
+            && path.metadata().is_ok_and(|metadata| metadata.len() > 100_000)
+    };
+    for node in &cluster.nodes {
+        let find_segment = || {
+            node.data_dir
+                .read_dir()
+                .unwrap()
+                .map(|entry| entry.unwrap().path())
+                .find(is_large_segment)
+        };
+        crate::harness::wait_until("the node has the segment", || find_segment().is_some());
+        let file = std::fs::File::options().write(true).open(find_segment().unwrap()).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, &[0; 64], 1000).unwrap();
+    }
+    home.run_sql(&format!("CREATE TABLE later AS {rows}")).unwrap();
+    let count_rows = |table| reader.run_sql(&format!("SELECT count(DISTINCT md5) FROM {table}"));
+    assert_eq!(count_rows("later").unwrap(), "20000");
+    // Finding the damage in the earlier table must not discard the new file.
+    let _ = count_rows("earlier");
+    home.kill_process();
+    assert_eq!(count_rows("later").unwrap(), "20000");
+}
