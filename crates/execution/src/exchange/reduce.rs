@@ -80,6 +80,7 @@ impl ExchangeRun<'_> {
         let stripes =
             route.trees.iter().zip(limits).enumerate().map(|(index, ((tree, _), limit))| Stripe {
                 run: self,
+                index,
                 tree,
                 tree_count: route.trees.len(),
                 combine,
@@ -114,21 +115,29 @@ impl ExchangeRun<'_> {
             batches.push(rows);
             return Ok((self.combine_batches(combine, batches).await?, blocks));
         }
-        let _reservation = self.send_blocks(own_blocks, route, &mut stripes).await?;
         let rows = if contribution.is_truncated { Batch::empty(self.fields.len()) } else { rows };
         if *self.senders == NodeSet::single(rank)
             && stripes.iter().all(|stripe| stripe.pending_children.is_empty())
         {
+            let _reservation = self.send_blocks(own_blocks, route, &mut stripes).await?;
             self.send_as_only_sender(rows, route, stripes).await?;
             return Ok((Batch::empty(self.fields.len()), Vec::new()));
         }
-        let shares = self.split_rows(rows, route, combine, is_streamed, rank).await?;
+        let shares =
+            self.split_rows(rows, route, combine, is_streamed, count_sort_keys(combine)).await?;
         let (leaves, relays): (Vec<_>, Vec<_>) = stripes
             .into_iter()
             .zip(shares)
             .partition(|(stripe, _)| stripe.pending_children.is_empty());
         let groups = relays.into_iter().map(|relay| vec![relay]).chain([leaves]);
-        try_join_all(groups.map(relay_stripes).collect::<Vec<_>>()).await?;
+        // Invariant: a relay waits for credit only on its own tree. Two ranks can be each other's
+        // parent on different trees, and would otherwise deadlock.
+        let run_group = |group: Vec<_>| async move {
+            let (mut stripes, shares): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+            let reservation = self.send_blocks(own_blocks, route, &mut stripes).await?;
+            relay_stripes(stripes.into_iter().zip(shares).collect()).await.map(|()| reservation)
+        };
+        try_join_all(groups.map(run_group).collect::<Vec<_>>()).await?;
         Ok((Batch::empty(self.fields.len()), Vec::new()))
     }
 
@@ -143,13 +152,21 @@ impl ExchangeRun<'_> {
         let rank = self.interpreter.rank;
         let mut reservation = rank.local.reserve_memory(0)?;
         for block in blocks {
-            if stripes.iter().any(|stripe| stripe.contribution.is_truncated) {
+            if stripes.is_empty() || stripes.iter().any(|stripe| stripe.contribution.is_truncated) {
                 break;
             }
             let (combine, is_streamed) = (stripes[0].combine, stripes[0].is_streamed);
             let rows = self.read_block(block).await?;
-            let shares = self.split_rows(rows, route, combine, is_streamed, rank.id()).await?;
+            // Each group of stripes divides the stored order, because sorts may break ties differently.
+            let shares = self.split_rows(rows, route, combine, is_streamed, 0).await?;
+            let shares =
+                Vec::from_iter(stripes.iter().map(move |stripe| shares[stripe.index].clone()));
             for (stripe, rows) in stripes.iter_mut().zip(shares) {
+                let (fields, key_count) = (self.fields.to_vec(), count_sort_keys(combine));
+                let sort = self.interpreter.compute_rows(rows.row_count, move |context| {
+                    sort_rows(rows, &fields, key_count, context)
+                });
+                let rows = sort.await?;
                 let Some(parent) = stripe.tree.get_parent(rank.id()) else { continue };
                 let earlier_bytes = stripe.sent_bytes;
                 stripe.send_batches(parent, vec![rows]).await?;
@@ -180,16 +197,17 @@ impl ExchangeRun<'_> {
         Ok(())
     }
 
-    /// Returns each tree's share of `rows`, sorted. Rows that may merge take the same tree.
+    /// Returns each tree's share of `rows`, sorted by `sort_key_count` columns. Rows that may merge
+    /// take the same tree.
     async fn split_rows(
         &self,
         rows: Batch,
         route: &Route,
         combine: &Combine,
         is_streamed: bool,
-        rank: NodeId,
+        sort_key_count: usize,
     ) -> Result<Vec<Batch>> {
-        let key_count = count_sort_keys(combine);
+        let (key_count, rank) = (count_sort_keys(combine), self.interpreter.rank.id());
         let is_hashed = !is_streamed && matches!(combine, Combine::Merge { .. });
         let ranges = match is_hashed {
             true => split_by_weight(route, HASH_RANGE, 0),
@@ -198,7 +216,7 @@ impl ExchangeRun<'_> {
         let fields = self.fields.to_vec();
         self.interpreter
             .compute_rows(rows.row_count, move |context| {
-                let rows = sort_rows(rows, &fields, key_count, context)?;
+                let rows = sort_rows(rows, &fields, sort_key_count, context)?;
                 if ranges.len() == 1 {
                     return Ok(vec![rows]);
                 }
@@ -261,6 +279,8 @@ async fn send_last_chunks(mut stripes: Vec<(Stripe<'_>, Vec<Bytes>)>) {
 /// A rank's part in one tree of a reduction.
 struct Stripe<'a> {
     run: &'a ExchangeRun<'a>,
+    /// The index of `tree` in the route.
+    index: usize,
     tree: &'a Tree,
     tree_count: usize,
     combine: &'a Combine,

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_algebra::Plan;
 use cutwise_planner::PlannedQuery;
-use cutwise_types::{Error, Result, SqlState};
+use cutwise_types::{Error, Result, SqlState, Value};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -15,6 +16,8 @@ use tokio::time::Instant;
 use super::{Measurements, QueryOutput};
 
 const RECORD_CAPACITY: usize = 100;
+/// The records are outside the memory limit, so they omit a plan with larger constants.
+const MAX_CONSTANT_BYTES: usize = 128 << 10;
 
 /// The statement that a query belongs to.
 #[derive(Clone)]
@@ -128,7 +131,8 @@ impl OpenRecord<'_> {
             Some(result.as_ref().map(|output| output.batch.row_count).map_err(Error::clone));
         record.measurements.attempt_count = attempt_count;
         if let Ok(output) = result {
-            record.planned = Some(output.planned.clone());
+            record.planned =
+                Some(output.planned.clone()).filter(|planned| is_small(&planned.plan.root));
             record.measurements = output.measurements.clone();
         }
     }
@@ -138,4 +142,21 @@ impl Drop for OpenRecord<'_> {
     fn drop(&mut self) {
         self.finish(&Err(Error::new(SqlState::CANCELLED, "the query was cancelled")), 0);
     }
+}
+
+fn is_small(plan: &Plan) -> bool {
+    let mut byte_count = 0;
+    let mut is_excessive = |value: &Value| {
+        byte_count += value.estimate_bytes();
+        byte_count > MAX_CONSTANT_BYTES
+    };
+    plan.visit_operators(&mut |operator| {
+        if let Plan::Values { rows, .. } = operator {
+            let _ = rows.iter().flatten().any(&mut is_excessive);
+        }
+        for expr in operator.list_expressions() {
+            expr.visit(&mut |expr| _ = expr.as_literal().map(&mut is_excessive));
+        }
+    });
+    byte_count <= MAX_CONSTANT_BYTES
 }
