@@ -79,7 +79,7 @@ impl Session {
             self.node_selection = context.node_selection.clone();
             self.requested_activity = context.requested_activity.clone();
             let (bind, command, is_short) =
-                (bind.clone(), command.clone(), command.is_cheap_to_bind());
+                (bind.clone(), command.clone(), command.is_cheap_to_bind(&context));
             let result =
                 run_compute_unless(is_short, move || bind(command.get_statement(), &context)).await;
             let lock = self.find_statement_lock(&resolved_names.lock());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_operators::{MemoryBudget, Reservation};
 use cutwise_runtime::{run_blocking, run_compute};
-use cutwise_sql::{Description, MAX_STATEMENT_BYTES, ParsedStatement, Statement};
+use cutwise_sql::{BindContext, Description, MAX_STATEMENT_BYTES, ParsedStatement, Statement};
 use cutwise_types::{Result, TimeZone};
 use tokio::runtime::Handle;
 
@@ -56,8 +56,8 @@ impl Command {
         &self.statement
     }
 
-    pub(crate) fn is_cheap_to_bind(&self) -> bool {
-        self.request.reservation.is_none() && self.statement.has_only_literals()
+    pub(crate) fn is_cheap_to_bind(&self, context: &dyn BindContext) -> bool {
+        self.request.reservation.is_none() && self.statement.has_only_literals(context)
     }
 
     /// Returns the memory to reserve for as long as the command is prepared.

@@ -12,6 +12,7 @@ use cutwise_types::{Error, Result, TableId};
 use crate::foreign_keys::build_key_removals;
 use crate::retention::may_lack_unit;
 use crate::roles::{build_access_changes, describe_kept_privilege};
+use crate::write_set::TableWrites;
 use crate::{Session, StatementResult};
 
 /// Tables that an open transaction created have identifiers from here on, until it commits.
@@ -31,6 +32,9 @@ impl Session {
                 // The validation binds a query, and so may replace the statement's catalog.
                 self.expect_bound_relations(&mut statement.clone());
                 Box::pin(self.validate_primary_key(old, &new.primary_key)).await?;
+                if self.transaction.writes.tables.contains_key(&old.id) {
+                    self.modify_writes(new, TableWrites::index_inserted_keys).await?;
+                }
             }
         }
         self.expect_bound_relations(&mut statement);

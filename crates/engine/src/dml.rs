@@ -1,14 +1,17 @@
 //! `INSERT`, `UPDATE`, `DELETE` and `COPY FROM`. They add to the transaction's write set.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use cutwise_algebra::Plan;
 use cutwise_expression::{ColumnId, Expr, evaluate};
+use cutwise_operators::{LocalContext, stream_local};
 use cutwise_runtime::run_compute;
 use cutwise_sql::{CopyIn, Insert, Modification, OnConflict, Returning};
 use cutwise_types::{Batch, Column, Error, Result, SqlState, TableSchema};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use roaring::RoaringTreemap;
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::routing::{Operation, encode_rows};
@@ -79,6 +82,12 @@ impl Session {
                     .await?;
                 rows
             }
+            Some(_)
+                if modification.returning.is_none() && self.is_local_plan(&modification.plan) =>
+            {
+                let row_count = self.delete_locally(&[modification]).await?;
+                return Ok(StatementResult::from_tag(format!("DELETE {row_count}")));
+            }
             Some(_) => self.delete_matching_rows(&modification, false).await?,
             None => Batch::empty(modification.plan.get_fields().len() - 1),
         };
@@ -90,18 +99,27 @@ impl Session {
         &mut self,
         deletes: Vec<Modification>,
     ) -> Result<StatementResult> {
-        let mut replacement_counts = Vec::new();
         for delete in &deletes {
             self.select_home(&delete.table, self.node.get_id())?;
+        }
+        self.delete_locally(&deletes).await?;
+        Ok(StatementResult::from_tag("TRUNCATE TABLE"))
+    }
+
+    /// Runs `deletes`, which read no other node, on one snapshot. Returns the number of rows.
+    async fn delete_locally(&mut self, deletes: &[Modification]) -> Result<u64> {
+        let mut replacement_counts = Vec::new();
+        for delete in deletes {
             replacement_counts.push(self.begin_replacement(delete).await?);
         }
         let plans = deletes.iter().map(|delete| delete.plan.clone()).collect();
-        let batches = self.evaluate_locally(plans).await?;
+        let id_sets = self.evaluate_locally(plans, collect_row_ids).await?;
         self.check_nodes_are_known()?;
-        for ((delete, rows), count) in deletes.iter().zip(batches).zip(replacement_counts) {
-            self.delete_rows(&delete.table, rows, count).await?;
+        let row_count = id_sets.iter().map(RoaringTreemap::len).sum();
+        for ((delete, row_ids), count) in deletes.iter().zip(id_sets).zip(replacement_counts) {
+            self.delete_rows(&delete.table, count, |writes| writes.delete_rows(row_ids)).await?;
         }
-        Ok(StatementResult::from_tag("TRUNCATE TABLE"))
+        Ok(row_count)
     }
 
     /// Adds rows to the `COPY` that [`Outcome::CopyIn`](crate::Outcome::CopyIn) began. `batch` has
@@ -210,27 +228,26 @@ impl Session {
     ) -> Result<Batch> {
         let replacement_count =
             if is_update { None } else { self.begin_replacement(modification).await? };
-        let rows = self.evaluate_source(modification.plan.clone()).await?;
-        self.delete_rows(&modification.table, rows, replacement_count).await
+        let mut rows = self.evaluate_source(modification.plan.clone()).await?;
+        let row_ids = rows.columns.remove(0);
+        let delete = move |writes: &mut TableWrites| writes.delete_rows(iter_row_ids(&row_ids));
+        self.delete_rows(&modification.table, replacement_count, delete).await?;
+        Ok(rows)
     }
 
-    /// The first column of `rows` has their ids. Returns the other columns.
     async fn delete_rows(
         &mut self,
         table: &Arc<TableSchema>,
-        mut rows: Batch,
         replacement_count: Option<u64>,
-    ) -> Result<Batch> {
+        delete: impl FnOnce(&mut TableWrites) + Send + 'static,
+    ) -> Result<()> {
         self.check_earlier_writes(table)?;
-        let row_ids = rows.columns.remove(0);
         self.modify_writes(table, move |writes| {
             writes.replacement_count = replacement_count.or(writes.replacement_count);
-            writes
-                .delete_rows(row_ids.iter().filter_map(|row_id| Some(row_id.as_integer()? as u64)));
+            delete(writes);
             Ok(())
         })
-        .await?;
-        Ok(rows)
+        .await
     }
 
     /// A transaction that deletes all rows of a fragment and then inserts others replaces it. If
@@ -247,6 +264,8 @@ impl Session {
         {
             return Ok(None);
         }
+        let guard = self.node.table_locks.suspend_expiry(table).await;
+        self.transaction.expiry_guards.insert(table, guard);
         let replacement_count = self.node.table_locks.count_replacements(table).await;
         self.wait_for_own_tables(&[table]).await;
         self.node.wait_for_pending_writes().await?;
@@ -337,6 +356,20 @@ impl Session {
         });
         reservation.lock().resize(transaction.writes.estimate_bytes())
     }
+}
+
+fn iter_row_ids(column: &Column) -> impl Iterator<Item = u64> {
+    column.iter().filter_map(|row_id| Some(row_id.as_integer()? as u64))
+}
+
+/// Returns the values of the first column of `plan`, without holding its rows.
+fn collect_row_ids(plan: &Plan, context: &LocalContext) -> Result<RoaringTreemap> {
+    let mut row_ids = RoaringTreemap::new();
+    let _ = stream_local(plan, context, &mut |batch| {
+        row_ids.extend(iter_row_ids(&batch.columns[0]));
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(row_ids)
 }
 
 pub fn check_not_null(table: &TableSchema, rows: &Batch) -> Result<()> {

@@ -4,14 +4,17 @@
 //! although the name may by now be that of a table with rows on the selected nodes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cutwise_execution::format_node_names;
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 use crate::binding::CATALOG_REFRESH_TIMEOUT;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Node {
     /// Returns a catalog version that has every table with rows on this node.
@@ -21,6 +24,17 @@ impl Node {
         }
         let message = format!("the disk of node {} may be older than its rows", self.get_name());
         Err(Error::new(SqlState::UNAVAILABLE, message))
+    }
+
+    /// Waits until the catalog is not that of an older disk, for a statement that reads no fragment.
+    pub(crate) async fn wait_for_current_views(&self, max_time: Duration) -> Result<()> {
+        let deadline = Instant::now() + max_time;
+        loop {
+            match self.confirm_own_tables() {
+                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                result => return result.map(drop),
+            }
+        }
     }
 
     /// Brings the catalog up to a version that has every table with rows on the nodes of `scans`.

@@ -52,7 +52,11 @@ impl Session {
                 format!("a connection may have at most {MAX_STATEMENT_COUNT} prepared statements");
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
-        let byte_count = name.len() + command.as_ref().map_or(0, Command::get_unreserved_bytes);
+        let columns = description.columns.iter().flatten();
+        let byte_count = name.len()
+            + size_of_val(&description.parameter_types[..])
+            + columns.map(|column| size_of_val(column) + column.name.capacity()).sum::<usize>()
+            + command.as_ref().map_or(0, Command::get_unreserved_bytes);
         let _reservation =
             (!name.is_empty()).then(|| self.get_memory().reserve(byte_count)).transpose()?;
         let (description, zone) = (Arc::new(description), self.get_time_zone());

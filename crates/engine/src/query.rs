@@ -69,20 +69,31 @@ impl Session {
     }
 
     pub(crate) async fn evaluate_plan(&mut self, plan: Plan) -> Result<Batch> {
+        if !self.bound_views.lock().is_empty() && !reads_committed_table(&plan) {
+            let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+            Box::pin(self.node.wait_for_current_views(timeout)).await?;
+            self.check_bound_definitions(&[])?;
+        }
         if let Plan::Values { fields, rows } = &plan
             && rows.len() <= MAX_INLINE_ROW_COUNT
         {
             return Ok(Batch::from_rows(fields.len(), rows));
         }
+        if self.is_local_plan(&plan) {
+            let evaluate =
+                |plan: &Plan, context: &LocalContext| Ok(execute_local(plan, context)?.batch);
+            Ok(self.evaluate_locally(vec![plan], evaluate).await?.remove(0))
+        } else {
+            self.evaluate_in_mesh(plan, !self.is_whole_transaction).await
+        }
+    }
+
+    pub(crate) fn is_local_plan(&self, plan: &Plan) -> bool {
         let node = self.node.get_id();
         let is_local = plan.list_scans().iter().all(|scan| {
             scan.homes.iter().all(|home| home == node) || scan.table >= FIRST_PROVISIONAL_TABLE_ID
         });
-        if is_local && !plan.contains_operator(&|operator| matches!(operator, Plan::Marginals(_))) {
-            Ok(self.evaluate_locally(vec![plan]).await?.remove(0))
-        } else {
-            self.evaluate_in_mesh(plan, !self.is_whole_transaction).await
-        }
+        is_local && !plan.contains_operator(&|operator| matches!(operator, Plan::Marginals(_)))
     }
 
     /// If `records_reads`, later DDL of the transaction can rely on the rows that `plan` has read.
@@ -131,14 +142,17 @@ impl Session {
     }
 
     /// Evaluates all of `plans` on one snapshot.
-    pub(crate) async fn evaluate_locally(&mut self, plans: Vec<Plan>) -> Result<Vec<Batch>> {
+    pub(crate) async fn evaluate_locally<T: Send + 'static>(
+        &mut self,
+        plans: Vec<Plan>,
+        evaluate: fn(&Plan, &LocalContext) -> Result<T>,
+    ) -> Result<Vec<T>> {
         let tables = Vec::from_iter(plans.iter().flat_map(Plan::list_scans).map(|scan| scan.table));
         let committed = self.read_committed_fragments(&tables).await?;
         self.record_local_reads(&committed);
         let context = self.build_local_context(&tables, &committed)?;
         let _cancellation = CancelOnDrop(context.is_cancelled.clone());
-        let evaluate = move |plan: &Plan| Ok(execute_local(plan, &context)?.batch);
-        run_compute(move || plans.iter().map(evaluate).collect()).await
+        run_compute(move || plans.iter().map(|plan| evaluate(plan, &context)).collect()).await
     }
 
     pub(crate) fn record_local_reads(&mut self, fragments: &BTreeMap<TableId, TableSnapshot>) {
@@ -174,14 +188,22 @@ impl Session {
         };
         let tables =
             Vec::from_iter(tables.iter().copied().filter(|&id| id < FIRST_PROVISIONAL_TABLE_ID));
+        if !tables.is_empty() {
+            self.check_bound_definitions(&tables)?;
+        }
+        snapshots
+    }
+
+    /// Fails with 40001, which starts the statement again, if its views or `tables` have changed.
+    fn check_bound_definitions(&mut self, tables: &[TableId]) -> Result<()> {
         let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
         let (bound, current) = (self.get_base_catalog(), self.node.catalog.get_snapshot());
-        if !tables.is_empty() && !are_definitions_current(&bound, &current, &tables, &view_names) {
+        if !are_definitions_current(&bound, &current, tables, &view_names) {
             self.is_binding_outdated = true;
             let message = "a table or a view changed during the statement";
             return Err(Error::new(cutwise_types::SqlState::SERIALIZATION_FAILURE, message));
         }
-        snapshots
+        Ok(())
     }
 
     /// Returns this node's fragments of those of `tables` that are committed.

@@ -26,6 +26,8 @@ pub struct Redefinitions {
     keyed_tables: Vec<TableId>,
     /// The tables that must still have the rows that the transaction read, and may have copied.
     copied_tables: Vec<TableId>,
+    /// The tables whose earlier writes must be confirmed before the change, which include those above.
+    drained_tables: Vec<TableId>,
 }
 
 /// Whether each name of the definition `old` has the same meaning in the definition `new`.
@@ -57,6 +59,8 @@ impl Redefinitions {
             result.names.extend((changes_names || adds_key).then(|| old.name.clone()));
             result.keyed_tables.extend(adds_key.then_some(old.id));
             result.copied_tables.extend((changes_names && is_read).then_some(old.id));
+            let is_drained = adds_key || changes_names && (is_read || new.is_some());
+            result.drained_tables.extend(is_drained.then_some(old.id));
         }
         let is_redefined = |name: &&String| match base.views.get(*name) {
             Some(old) if changed.has_relation(name) => changed.views.get(*name) != Some(old),
@@ -189,11 +193,10 @@ impl Session {
         redefinitions: &Redefinitions,
         version: u64,
     ) -> Result<(NodeSet, RowSummaries)> {
-        let Redefinitions { names, keyed_tables, copied_tables } = redefinitions;
-        let tables = [&keyed_tables[..], copied_tables].concat();
+        let Redefinitions { names, drained_tables, .. } = redefinitions;
         let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
         loop {
-            let report = run_draining_barrier(&self.node, version, tables.clone()).await;
+            let report = run_draining_barrier(&self.node, version, drained_tables.clone()).await;
             let catalog = self.node.catalog.get_snapshot();
             let nodes = report.list_informed_nodes(&catalog).intersection(&report.drained_nodes);
             let problem = "have not stored the change, or have unconfirmed writes";

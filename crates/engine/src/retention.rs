@@ -102,6 +102,7 @@ async fn expire_rows(
         if !std::mem::replace(&mut is_confirmed, true) {
             node.catalog.refresh().await?;
         }
+        let _guard = node.table_locks.try_lock_for_expiry(table.id)?;
         is_retry = match session.run_sql("COMMIT").await {
             Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && !is_retry => true,
             Ok(_) if tag == format!("DELETE {max_row_count}") => false,

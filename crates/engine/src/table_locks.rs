@@ -26,6 +26,8 @@ enum LockKey {
     Insertion(TableId),
     /// Held by a replacement of the fragment from when it is counted until it is in the log.
     Replacement(TableId),
+    /// Shared by the open replacements of the fragment. Row expiry never waits for it.
+    Expiry(TableId),
 }
 
 #[derive(Default)]
@@ -137,6 +139,21 @@ impl TableLocks {
     pub async fn count_replacements(&self, table: TableId) -> u64 {
         let _guard = self.get_lock(LockKey::Replacement(table)).write_owned().await;
         self.replacement_counts.lock().get(&table).copied().unwrap_or_default()
+    }
+
+    /// Keeps row expiry from deleting rows of `table`, which would fail a replacement of them.
+    pub async fn suspend_expiry(&self, table: TableId) -> OwnedRwLockReadGuard<()> {
+        self.get_lock(LockKey::Expiry(table)).read_owned().await
+    }
+
+    /// Hold the result during the commit of an expiry.
+    pub fn try_lock_for_expiry(&self, table: TableId) -> Result<OwnedRwLockWriteGuard<()>> {
+        self.get_lock(LockKey::Expiry(table)).try_write_owned().map_err(|_| {
+            Error::new(
+                SqlState::UNAVAILABLE,
+                "an open transaction deletes all rows of the fragment",
+            )
+        })
     }
 
     fn get_lock(&self, key: LockKey) -> Arc<RwLock<()>> {

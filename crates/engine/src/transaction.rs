@@ -10,6 +10,7 @@ use cutwise_sql::{IsolationLevel, TransactionModes};
 use cutwise_storage::BulkLoad;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::activity::SharedReservation;
 use crate::routing::RoutedTransaction;
@@ -44,6 +45,8 @@ pub struct Transaction {
     pub routed: Option<RoutedTransaction>,
     pub bulk_loads: BTreeMap<TableId, BulkLoad>,
     pub retry_locks: Option<RetryLocks>,
+    /// Suspend row expiry in the fragments that the transaction may replace.
+    pub expiry_guards: BTreeMap<TableId, OwnedRwLockReadGuard<()>>,
     /// Whether a DDL statement has run, even one that had no effect or was rolled back.
     pub has_run_ddl: bool,
     /// The rows of each fragment that a write has read, or any statement after DDL. `None` if two reads

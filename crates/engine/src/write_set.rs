@@ -82,6 +82,8 @@ pub struct TableWrites {
     checked_row_id: CheckedRowId,
     inserted: TableSnapshot,
     deleted_row_ids: Arc<RoaringTreemap>,
+    /// At least the number of ranges of consecutive ids in `deleted_row_ids`.
+    deleted_range_count: usize,
     /// The hash of the key and the id of each row in the first `indexed_part_count` parts. A clone
     /// shares these tables, and adds its own rows to a further one.
     key_indexes: Vec<Arc<HashTable<(u64, u64)>>>,
@@ -115,6 +117,7 @@ impl TableWrites {
             checked_row_id: CheckedRowId::default(),
             inserted: TableSnapshot::default(),
             deleted_row_ids: Arc::default(),
+            deleted_range_count: 0,
             key_indexes: Vec::new(),
             indexed_part_count: 0,
         }
@@ -143,6 +146,10 @@ impl TableWrites {
     }
 
     pub fn delete_rows(&mut self, row_ids: impl IntoIterator<Item = u64>) {
+        let mut next_id = None;
+        let row_ids = row_ids.into_iter().inspect(|&id| {
+            self.deleted_range_count += usize::from(next_id.replace(id + 1) != Some(id));
+        });
         Arc::make_mut(&mut self.deleted_row_ids).extend(row_ids);
     }
 
@@ -311,7 +318,8 @@ impl TableWrites {
         const KEY_ENTRY_BYTES: usize = 40;
         self.inserted_bytes
             + COLUMN_OVERHEAD_BYTES * self.inserted.parts.len() * self.schema.columns.len()
-            + size_of::<Range<u64>>() * self.deleted_row_ids.len() as usize
+            + (size_of::<Range<u64>>() * self.deleted_range_count)
+                .max(self.deleted_row_ids.serialized_size())
             + KEY_ENTRY_BYTES * self.count_indexed_keys()
     }
 }

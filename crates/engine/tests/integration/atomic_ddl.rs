@@ -335,3 +335,50 @@ async fn upsert_finds_the_row_that_remains_of_a_duplicated_key() {
         .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn redefinition_waits_for_a_write_that_has_passed_its_check_of_the_catalog() {
+    for change in ["RENAME TO archive", "RENAME id TO number", "DROP COLUMN kwh"] {
+        let cluster = start_cluster().await;
+        check_script(&cluster, "0: CREATE TABLE events (id INT, kwh INT) => CREATE TABLE").await;
+        let guard = cluster.get_node(NodeId(2)).unwrap().store.begin_write().await.unwrap();
+        let statement = format!("0: ALTER TABLE events {change}");
+        check_script(&cluster, &format!("{statement} => 57P03 unconfirmed writes: s002")).await;
+        drop(guard);
+        check_script(&cluster, &format!("{statement} => ALTER TABLE")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_key_covers_the_earlier_rows_of_its_transaction() {
+    check_on_new_cluster(
+        "0: CREATE TABLE events (id INT) WITH (nodes = 's000') => CREATE TABLE
+         0: BEGIN; INSERT INTO events VALUES (5); ALTER TABLE events ADD PRIMARY KEY (id) => ALTER TABLE
+         0b: INSERT INTO events VALUES (6) => INSERT 0 1
+         0: SELECT count(*) FROM events => [2]
+         0b: INSERT INTO events VALUES (5) => INSERT 0 1
+         0: DELETE FROM events WHERE id = 5 => 40001 same primary key",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_an_old_disk_does_not_use_a_replaced_view_of_constants() {
+    let cluster = start_cluster().await;
+    check_script(&cluster, "0: CREATE VIEW rates (rate) AS VALUES (1) => CREATE VIEW").await;
+    sleep(2 * SECOND).await;
+    let image = cluster.get_disk(NodeId(0)).take_image();
+    check_script(&cluster, "1: CREATE OR REPLACE VIEW rates (rate) AS VALUES (2) => CREATE VIEW")
+        .await;
+    cluster.crash_node(NodeId(0));
+    cluster.get_disk(NodeId(0)).restore_image(image);
+    partition_nodes(&cluster, &[0]);
+    cluster.start_node(NodeId(0)).await.unwrap();
+    check_script(&cluster, "0: TABLE rates => 57P03").await;
+    let reconnect = async {
+        sleep(SECOND).await;
+        cluster.network.heal_all();
+    };
+    let insert = "0: INSERT INTO counters SELECT rate FROM rates RETURNING id => [2]";
+    tokio::join!(check_script(&cluster, insert), reconnect);
+}

@@ -262,6 +262,16 @@ async fn copy_of_a_fragment_may_be_larger_than_the_memory_limit() {
 
 #[tokio::test(start_paused = true)]
 async fn long_text_and_many_medium_tables_delay_no_other_write() {
+    check_writes_to_many_tables(40, 3500).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the insertion took")]
+async fn known_bug_many_small_tables_delay_other_writes() {
+    check_writes_to_many_tables(400, 240).await;
+}
+
+async fn check_writes_to_many_tables(table_count: u64, word_count: u64) {
     let cluster = load_cluster(build_ring(), 2_000_000).await;
     let create_text = |seed: u64, word_count: u64| {
         String::from_iter(
@@ -274,10 +284,10 @@ async fn long_text_and_many_medium_tables_delay_no_other_write() {
          INSERT INTO reports VALUES (1, false, 'a'), (2, false, 'm{long_text}')"
     );
     cluster.run_sql(HOME, &setup).await.unwrap();
-    for index in 1..=40 {
+    for index in 1..=table_count {
         cluster.run_sql(HOME, &format!("CREATE TABLE notes_{index} (body TEXT)")).await.unwrap();
         insertions +=
-            &format!("INSERT INTO notes_{index} VALUES ('{}');", create_text(index, 3500));
+            &format!("INSERT INTO notes_{index} VALUES ('{}');", create_text(index, word_count));
     }
     sleep(Duration::from_secs(10)).await;
     let run_writes = async {
@@ -288,10 +298,43 @@ async fn long_text_and_many_medium_tables_delay_no_other_write() {
         loop {
             let start_time = Instant::now();
             cluster.run_sql(HOME, "INSERT INTO events VALUES (1)").await.unwrap();
-            assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+            assert!(
+                start_time.elapsed() < Duration::from_secs(2),
+                "the insertion took {:?}",
+                start_time.elapsed()
+            );
             sleep(Duration::from_millis(200)).await;
         }
     };
     tokio::join!(run_writes, async { drop(timeout(Duration::from_secs(30), insert_rows).await) });
     check_script(&cluster, "0: SELECT length(body) > 50000 FROM notes_40 => [t]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_of_one_large_row_delays_no_other_statement() {
+    let cluster = start_loaded_cluster().await;
+    let script = "0: CREATE TABLE reports (body TEXT) => CREATE TABLE
+        0: INSERT INTO reports VALUES ('a') => INSERT 0 1";
+    check_script(&cluster, script).await;
+    sleep(Duration::from_secs(1)).await;
+    let replica = cluster.genesis.get_candidates(HOME)[0];
+    let image = cluster.get_disk(replica).take_image();
+    let insert =
+        "INSERT INTO reports SELECT string_agg(md5(i::text), '') FROM generate_series(1, 50000) i";
+    for text in [insert].into_iter().chain(["INSERT INTO reports VALUES ('a')"; 4]) {
+        cluster.run_sql(HOME, text).await.unwrap();
+    }
+    sleep(Duration::from_secs(60)).await;
+    cluster.crash_node(replica);
+    cluster.get_disk(replica).restore_image(image);
+    cluster.start_node(replica).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    for _ in 0..150 {
+        let query =
+            cluster.run_sql(replica, "SELECT count(*) FROM events WHERE cutwise_node = 's000'");
+        timeout(Duration::from_secs(2), query).await.unwrap().unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    let replicas = cluster.get_node(HOME).unwrap().store.get_own_status().replicas;
+    assert!(replicas.iter().all(|replica| replica.missing_row_count == 0));
 }

@@ -1,5 +1,6 @@
 //! Tests of SQL sessions on an in-process cluster.
 
+mod absent_logs;
 mod access_changes;
 mod activity;
 mod atomic_ddl;
@@ -41,6 +42,8 @@ mod readable_nodes;
 mod replacements;
 mod replica_changes;
 mod requests;
+mod restricted_views;
+mod retained_memory;
 mod retention;
 mod roles;
 mod routed_writes;

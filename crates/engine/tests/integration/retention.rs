@@ -355,3 +355,19 @@ async fn rows_expire_although_their_ids_exceed_the_memory_limit() {
     sleep(2 * EXPIRY_TIME).await;
     check_script(&cluster, "0: SELECT count(*) FROM events => [1]").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn expiry_waits_for_a_replacement_of_the_fragment() {
+    let cluster = start_grid_with_leaf(SCHEMA).await;
+    let insert =
+        "INSERT INTO events VALUES (1, now()), (2, now() - INTERVAL '90 days' + INTERVAL '5 s')";
+    for deletion in ["DELETE FROM events WHERE cutwise_node = current_node()", "TRUNCATE events"] {
+        let mut session = cluster.open_session(NodeId(0));
+        session.run_sql(&format!("SET cutwise.scope = 'local'; {insert}")).await.unwrap();
+        session.run_sql(&format!("BEGIN; {deletion}; {insert}")).await.unwrap();
+        sleep(2 * EXPIRY_TIME).await;
+        session.run_sql("COMMIT").await.unwrap();
+        sleep(EXPIRY_TIME).await;
+        check_script(&cluster, "0: SELECT id FROM events => [1]").await;
+    }
+}

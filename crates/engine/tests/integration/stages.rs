@@ -81,6 +81,23 @@ async fn the_senders_and_the_root_of_a_reduction_spill() {
     check_script(&start_cluster().await, script).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn spilled_senders_that_relay_for_each_other_do_not_deadlock() {
+    let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 24 << 20;
+    let schema = "CREATE TABLE devices (serial TEXT)";
+    let cluster = TestCluster::start_with(build_ring(), schema, 1, configure).await.unwrap();
+    for part in 0..40 {
+        let insert = format!(
+            "INSERT INTO devices SELECT md5(({part} * 10000 + i)::text) FROM generate_series(1, 10000) i"
+        );
+        cluster.run_sql(NodeId(part % 4), &insert).await.unwrap();
+    }
+    let script = "
+        0: SET statement_timeout = '10min'; SET cutwise.max_query_time = 0; ANALYZE => ANALYZE
+        0: SELECT count(*), max(n), sum(ascii(serial)) = (SELECT sum(ascii(serial)) FROM devices) FROM (SELECT serial, row_number() OVER (ORDER BY serial) AS n FROM devices) w => [400000|400000|t]";
+    check_script(&cluster, script).await;
+}
+
 /// Runs `query` with a plan that has an exchange of three or more columns that `is_required`.
 async fn run_with_exchange(query: &str, is_required: fn(&ExchangeKind) -> bool) -> String {
     let cluster = start_cluster().await;

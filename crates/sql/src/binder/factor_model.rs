@@ -47,10 +47,15 @@ impl Binder<'_> {
             Some(home) if home.get_type().is_text() => home.cast_to(DataType::Text),
             _ => expose_source_home(&mut self.factory, &mut plan, &exprs[0])?,
         });
+        if self.barrier.is_restricted {
+            plan = self.guard_restricted_view(&name, plan)?;
+        }
         let plan = plan.project(self.assign_new_ids(exprs));
         let normalized =
             normalize_plan(plan.clone(), &mut self.factory, &self.not_null, self.context)?;
-        Ok(self.match_stored_model(&normalized, model_name).unwrap_or(FactorSource::Computed(plan)))
+        let stored = self.match_stored_model(&normalized, model_name);
+        self.barrier.is_restricted &= self.is_in_view;
+        Ok(stored.unwrap_or(FactorSource::Computed(plan)))
     }
 
     fn assign_new_ids(&mut self, exprs: Vec<Expr>) -> Vec<(ColumnId, Expr)> {

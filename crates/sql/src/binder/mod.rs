@@ -21,6 +21,7 @@ mod inference;
 mod insert;
 mod key_rewrites;
 mod literal;
+mod local_scope;
 mod modification;
 mod naming;
 mod node_list;

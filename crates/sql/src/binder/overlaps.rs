@@ -61,10 +61,12 @@ impl Binder<'_> {
             index % 2 == 1 && elements[index].1.get_type() == Some(&DataType::Interval)
         });
         let endpoints = elements.iter().zip(is_length).filter(|(_, is_length)| !is_length);
-        let mut data_type =
-            find_common_type("OVERLAPS", endpoints.map(|((_, operand), _)| operand.get_type()))?;
-        // PostgreSQL converts dates to the preferred type before it adds a length.
-        if data_type == DataType::Date && is_length.contains(&true) {
+        let types = Vec::from_iter(endpoints.map(|((_, operand), _)| operand.get_type()));
+        let mut data_type = find_common_type("OVERLAPS", types.iter().copied())?;
+        // PostgreSQL converts dates to the preferred type, which lengths and untyped operands reveal.
+        if data_type == DataType::Date && (is_length.contains(&true) || types.contains(&None))
+            || types.iter().all(Option::is_none)
+        {
             data_type = DataType::TimestampTz;
         }
         if !matches!(

@@ -193,6 +193,7 @@ impl Binder<'_> {
         let mut homes = table.pinned_nodes.clone().unwrap_or_else(|| self.context.get_nodes());
         if self.context.is_local_scope() {
             let nodes = NodeSet::single(self.context.get_current_node());
+            self.barrier.narrowed_tables.extend((homes != nodes).then_some(table.id));
             homes = homes.intersection(&nodes);
             if homes.is_empty() {
                 self.context.record_empty_scan(table.id, &nodes);

@@ -5,16 +5,17 @@
 //! has an expression that can fail and could move into the view. Its inner views and subqueries are
 //! guarded from its own conditions in the same way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cutwise_algebra::{
     AggregateCall, AggregateFunction, Agreement, JoinKind, Plan, RelationId,
     distinguishes_equal_values, may_vary,
 };
 use cutwise_expression::{Expr, Field};
-use cutwise_types::{DataType, Result};
+use cutwise_types::{DataType, Result, TableId};
 use sqlparser::ast;
 
+use super::local_scope::check_local_scope;
 use super::scope::Relation;
 use super::{Binder, Parameters};
 use crate::predicate::{ColumnSet, references_any};
@@ -40,6 +41,8 @@ pub(super) struct ViewBarrier {
     /// expression can fail.
     placeholders: BTreeMap<RelationId, Vec<usize>>,
     is_required: bool,
+    /// The tables of which local scope has left out a fragment.
+    pub narrowed_tables: BTreeSet<TableId>,
 }
 
 pub(super) fn bind_with_barriers(
@@ -200,7 +203,23 @@ fn can_hit_limit(plan: &Plan) -> bool {
     })
 }
 
+fn is_fallible(expr: &Expr) -> bool {
+    !expr.is_constant() && (expr.can_fail() || expr.can_hit_limit())
+}
+
 impl Binder<'_> {
+    /// Keeps the `plan` of the restricted view `name` from revealing omitted rows by itself.
+    pub(super) fn guard_restricted_view(
+        &mut self,
+        name: &ast::ObjectName,
+        plan: Plan,
+    ) -> Result<Plan> {
+        check_local_scope(name, &plan, &self.barrier.narrowed_tables)?;
+        let is_subquery =
+            |operator: &Plan| matches!(operator, Plan::Project { .. } | Plan::Aggregate(_));
+        self.factory.fence_subqueries(plan, &is_subquery, is_fallible, &|| true)
+    }
+
     pub(super) fn bind_guarded_relation(&mut self, name: &ast::ObjectName) -> Result<Relation> {
         let mut relation = self.bind_named_relation(name)?;
         let omits_rows = |operator: &Plan| match operator {
@@ -211,12 +230,7 @@ impl Binder<'_> {
         if self.is_in_view || !std::mem::take(&mut self.barrier.is_restricted) {
             return Ok(relation);
         }
-        let is_fallible =
-            |expr: &Expr| !expr.is_constant() && (expr.can_fail() || expr.can_hit_limit());
-        let is_subquery =
-            |operator: &Plan| matches!(operator, Plan::Project { .. } | Plan::Aggregate(_));
-        relation.plan =
-            self.factory.fence_subqueries(relation.plan, &is_subquery, is_fallible, &|| true)?;
+        relation.plan = self.guard_restricted_view(name, relation.plan)?;
         if self.barrier.mode == ViewMode::Inlined || !relation.plan.contains_operator(&omits_rows) {
             return Ok(relation);
         }

@@ -1,6 +1,7 @@
 //! Turns SQL text into syntax trees, within limits that bound memory and stack depth.
 
 mod access;
+mod binding_cost;
 mod catalog_function;
 mod command;
 mod comments;
@@ -118,33 +119,6 @@ impl ParsedStatement {
     pub fn ends_transaction(&self) -> bool {
         matches!(&**self.syntax, Syntax::Command(command)
             if matches!(**command, Statement::Commit | Statement::Rollback | Statement::RollbackToSavepoint(_)))
-    }
-
-    /// Whether this is a session command or a plain `INSERT` of literals and parameters, which bind
-    /// in time proportional to their length.
-    pub fn has_only_literals(&self) -> bool {
-        let Syntax::General(statement) = &**self.syntax else {
-            return matches!(**self.syntax, Syntax::Command(_));
-        };
-        let ast::Statement::Insert(ast::Insert {
-            source: Some(source),
-            on: None,
-            returning: None,
-            ..
-        }) = &**statement
-        else {
-            return false;
-        };
-        match_plain_values(source)
-            .is_some_and(|values| values.rows.iter().flat_map(|row| &row.content).all(is_literal))
-    }
-}
-
-fn is_literal(expr: &ast::Expr) -> bool {
-    use ast::Expr::{Cast, TypedString, UnaryOp, Value};
-    match expr {
-        Cast { expr, .. } | UnaryOp { expr, .. } => matches!(**expr, Value(_)),
-        _ => matches!(expr, Value(_) | TypedString(_)),
     }
 }
 

@@ -11,7 +11,9 @@ const SCHEMA: &str = "
     CREATE TABLE feeders (id integer, region text) WITH (nodes = 's2');
     CREATE TABLE notes (id integer, body text) WITH (nodes = 's1');
     CREATE TABLE model (factor_id bigint, variables text[], states integer[], weight float8);
-    CREATE TABLE faults (meter integer, time timestamptz)";
+    CREATE TABLE faults (meter integer, time timestamptz);
+    CREATE TABLE alarms (id integer, level integer DEFAULT -1, time timestamptz DEFAULT now());
+    CREATE TABLE products (id integer, value numeric DEFAULT factorial(30000))";
 
 #[derive(Default)]
 pub struct Catalog {

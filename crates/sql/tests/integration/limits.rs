@@ -81,3 +81,17 @@ fn filters_do_not_grow_through_each_nested_projection() {
     });
     assert!(node_count < 100_000, "{node_count}");
 }
+
+#[test]
+fn only_an_insert_without_computation_is_cheap_to_bind() {
+    for (table, row_count, expected) in [
+        ("alarms", 2, true),
+        ("alarms", 700, false),
+        ("products", 1, false),
+        ("PUBLIC.Products", 1, false),
+    ] {
+        let text = format!("INSERT INTO {table} VALUES {}", vec!["($1)"; row_count].join(","));
+        let statement = cutwise_sql::parse(&text).unwrap().remove(0);
+        assert_eq!(statement.has_only_literals(&Catalog::new()), expected, "{table} {row_count}");
+    }
+}
