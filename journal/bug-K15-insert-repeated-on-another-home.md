@@ -7,3 +7,4 @@
   The second home cannot tell a repetition from a new row without asking the first, which may be cut off.
 - **Test:** `key_is_not_added_while_a_home_may_have_an_unconfirmed_write` checks the message.
   `known_bug_insert_that_is_repeated_on_another_home_is_stored_twice` is expected to fail.
+- **Cost:** None; only a message changed.

@@ -15,3 +15,5 @@ it replicated would warn after every ordinary recovery, and a routine `--force` 
 
 **Tests.** `old_disk_of_the_only_replica_of_a_lost_leaf_needs_force`, and for the rest
 `known_bug_old_replica_hides_a_write_of_a_cut_off_pair_from_an_unforced_recovery`.
+
+**Cost.** `recover` needs `--force` where no witness can confirm a restarted sole replica. See K2 for the cost of the witness.

@@ -11,3 +11,4 @@
   which docs/recovery.md promises a reconnection. Promise 3 assumes that nodes do not lie.
 - **Tests:** `isolated_node_refuses_an_unrelated_catalog_that_has_its_cluster_id`;
   `known_bug_isolated_node_accepts_a_forged_successor_of_its_catalog`, expected to fail.
+- **Cost:** None in availability. Its time was not measured.

@@ -8,3 +8,4 @@
   tables that later transactions have read. Listing them for the operator, as is done for diverged rows, is possible and was not attempted.
 - **Test:** `known_bug_forced_recovery_discards_a_view_that_only_a_lost_voter_knows`, expected to fail.
 - **Later:** [Lost deletions are now kept and reported](bug-K5-lost-deletions.md), and so are [lost tables](bug-K6-lost-catalog-changes.md).
+- **Cost:** See those two files.

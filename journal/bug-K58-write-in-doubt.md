@@ -10,3 +10,5 @@ queries after every crash.
 
 Three other known delays were read again for a livelock, without a find or a change. K37: writes wait only while the replica reports progress, and the set of
 row ids is fixed meanwhile. K36 and STORAGE-5: an abandoned merge records the sizes that exclude it from the next plan, and each finished merge reduces the parts or the stored rows.
+
+**Cost.** None; nothing changed.

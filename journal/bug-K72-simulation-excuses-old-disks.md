@@ -8,3 +8,4 @@
   and `--schedule old-disks` begins with both disks of a write.
 - **Still lenient:** A node counts as lost once an operator has tried to declare it so, and a witness as unreachable once it was after any later step.
 - **Test:** `old_disks_hide_only_writes_that_no_reachable_disk_knows_of`.
+- **Cost:** None; only the simulation changed.

@@ -9,3 +9,4 @@
   expectation is now renewed while the table keeps its names and columns.
 - **Remains:** A key that commits between that check and the `DROP`'s proposal, and the keys that earlier releases left.
 - **Test:** `ddl_conflicts::foreign_key_does_not_outlive_the_table_that_it_references`, which failed before the fix.
+- **Cost:** A `DROP TABLE` also replaces the definitions of the referring tables, and can get `40001` beside a new key.

@@ -7,3 +7,4 @@
   declaration with a possible loss leaves the outcome open. The removal now waits 2 s for the replicas, and then aborts the transaction.
 - **Regression:** That abort could [split a transaction](bug-failed-removal-splits-transaction.md), and was replaced.
 - **Test:** `ddl_conflicts::forced_removal_ends_the_undecided_transaction_of_its_node`, which failed before the fix.
+- **Cost:** Such a removal waits up to 2 s.

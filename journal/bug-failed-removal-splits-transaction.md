@@ -7,3 +7,4 @@
 - **Fix:** Only the change of the topology ends such a transaction. The catalog cannot mark its coordinator as leaving, which the first attempt
   overlooked, so that change requires the unchanged seal instead.
 - **Test:** `forced_removal_that_fails_leaves_a_migration_undecided`. Its first form, which interrupted the removal, failed before the fix.
+- **Cost:** The undecided transaction keeps its locks until the removal commits.

@@ -6,3 +6,4 @@
 - **Fix:** `rebase_grants` renews the expectations that only such a statement needs, and leaves out dropped relations. A rename
   still conflicts, because the table would escape a `REVOKE`.
 - **Test:** `ddl_conflicts::grant_on_all_tables_commits_beside_other_ddl`, which failed before the fix.
+- **Cost:** None in availability. Its time was not measured.

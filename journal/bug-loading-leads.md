@@ -9,3 +9,5 @@
 | K28: a partitioned frame with a named `RangeIndex` loaded NULL ids | It was already refused for the files of pandas 3.1 | `partitioned_frame_that_does_not_store_its_named_index_is_an_error` |
 
 The manual now states that `INT96` is truncated, and that a duplicate key fails only its home. The other spellings of the report stay explicit refusals.
+
+**Cost.** A file with `NaT` is refused.

@@ -7,3 +7,4 @@
 - **Limit:** If each node of the majority has a misconfigured replica, none is ready until the files are corrected, as the log says. With real
   processes that was so for s000 and s002, and all five nodes became ready for s000 and s001.
 - **Test:** `a_majority_with_one_initial_schema_starts_wherever_the_other_nodes_are`.
+- **Cost:** None in availability. Its time was not measured.

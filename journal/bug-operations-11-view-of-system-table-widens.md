@@ -10,3 +10,4 @@
   out the mark.
 - **Limit:** A view that an earlier upgrade has widened keeps those columns, because nothing records where it came from.
 - **Test:** `compatibility::views_of_system_tables_keep_the_columns_of_their_release` opens directories that both binaries wrote.
+- **Cost:** A view stores more column counts in the catalog.

@@ -6,3 +6,4 @@
 - **Fix:** An unstarted node is only marked as lost. Any other joining node ends its join in the change that seals it, after the
   remaining nodes have confirmed the catalog.
 - **Test:** `an_unstarted_node_can_be_declared_lost_and_joins_later`.
+- **Cost:** None in availability. Its time was not measured.

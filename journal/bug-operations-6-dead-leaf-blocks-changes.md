@@ -6,3 +6,4 @@
   one, and asked the dead leaf.
 - **Fix:** Such a copy counts as lost only if its node is removed.
 - **Test:** `a_dead_leaf_blocks_no_unrelated_change`.
+- **Cost:** None in availability. Its time was not measured.

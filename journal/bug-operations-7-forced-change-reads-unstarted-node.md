@@ -7,3 +7,4 @@
   can do, so an unstarted node blocks neither another join nor its own removal.
 - **Test:** `queries_leave_out_an_unstarted_node_after_a_forced_change`,
   `an_unstarted_node_blocks_neither_another_join_nor_its_own_removal`.
+- **Cost:** Adding a node beside a dead one needs `cutwise recover --lost` first.

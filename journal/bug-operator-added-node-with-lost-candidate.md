@@ -8,3 +8,4 @@
 - **Fix:** An unstarted home drops a lost candidate without reconciling, since it has acknowledged no write. It refreshes the catalog first,
   because an old disk may not know that the home has started.
 - **Test:** `an_added_node_starts_without_its_lost_candidate`, with the declaration before and after the start.
+- **Cost:** None in availability. Its time was not measured.

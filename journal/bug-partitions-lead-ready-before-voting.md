@@ -6,3 +6,4 @@
 - **Fix:** `/health/ready` gives 503 on a voter that reaches enough others to recover and has not done so. One that cannot recover
   stays ready, because it takes reads and writes.
 - **Test:** `restarted_voters_can_vote_once_they_report_so`.
+- **Cost:** A restarted voter reports ready later.

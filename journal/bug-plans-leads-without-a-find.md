@@ -15,3 +15,5 @@ Independent testers, which were models, left these suspicions. A model tried eac
 
 `active JOIN model USING (factor_id)` takes the home of `active`, as docs/marginals.md says. Over 6 million shared variables
 were not tried.
+
+**Cost.** None; nothing changed.

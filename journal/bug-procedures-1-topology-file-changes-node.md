@@ -6,3 +6,4 @@
 - **Fix:** The stored catalog gives the index, unless the file lists that index as a former one of the same node.
   `catalog-identity` also records the name, so another node refuses the directory.
 - **Test:** `node_keeps_its_index_with_a_reordered_topology_file`.
+- **Cost:** A node refuses another node's directory.

@@ -5,3 +5,4 @@
 - **Cause:** The fix of K6 reserved columns only if a voter was silent, but the old disk of a replaced voter can return too.
 - **Fix:** Columns are reserved whenever fewer than half of the voters have a log.
 - **Test:** `no_column_index_is_reused_after_a_majority_of_the_voters_was_replaced`.
+- **Cost:** More column indexes stay unused after such a replacement.

@@ -11,5 +11,6 @@ Found on 7d8482e by the independent operations tester, a model.
   `recover` is not affected, because `list_unverified_nodes` requires `Intact`.
 - **Fix:** A directory records its node (see bug-procedures-1), so s000 refuses to start. The script passes.
 - **Limits:** A directory of an earlier release has no name until its first start. An absent replica log still counts as `Unused`, because such a log is
-  written only with its first entry; the witness of bug-K2 has to detect that loss. Neither variant was run.
+  written only with its first entry; the witness of bug-K2 has to detect that loss. Both variants [were later reproduced and fixed](bug-absent-replica-log-hides-loss.md).
 - **Test:** `used_directory_of_another_node_is_refused`.
+- **Cost:** A node refuses another node's directory.

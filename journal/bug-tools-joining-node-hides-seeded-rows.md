@@ -12,3 +12,4 @@ Found on 7d8482e by the independent operations tester, a model.
 - **Same mistake (from reading):** `UPDATE`, `ADD PRIMARY KEY` and a table rebuild miss those rows. A leaving node is ready too.
 - **Fix:** The node proposes `MarkStarted` as soon as its fragment is readable. A joining, leaving or removed node is not ready.
 - **Test:** `queries_wait_for_the_seeded_rows_of_an_added_node_while_another_node_is_off`. The script passes.
+- **Cost:** Queries that need those rows wait, and then fail with `57P03`.

@@ -9,3 +9,4 @@ Found on 7d8482e by the independent operations tester, a model. `--only-nodes` n
 - **Cause:** `print_outcomes` (crates/cutwise/src/split_load.rs) advises for one file, but `run` (commands/load.rs) applies the option to all, and does not list the files that it did not reach.
 - **Same mistake (from reading):** if the failure is in b.csv, the same advice also loads the rows of a.csv for s002 twice.
 - **Test:** `only_nodes_refuses_several_files`.
+- **Cost:** Such a retry takes one command for each file.

@@ -10,3 +10,4 @@ Found on 7d8482e by the independent operations tester, a model.
 - **Fix:** The command also checks, and with `--force` seals again, each earlier lost node of which a named node may hold a replica. An unreachable home that
   is not declared lost is not checked, because its own disk still counts.
 - **Test:** `loss_of_the_last_copies_of_an_earlier_lost_node_needs_force`.
+- **Cost:** That recovery needs `--force`.

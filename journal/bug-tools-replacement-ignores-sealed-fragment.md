@@ -15,3 +15,4 @@ Found on 7d8482e by the independent operations tester, a model.
   knows the fragment's rows, and counts all rows while no second candidate runs. The manual asks for 0 on every running node.
 - **Rejected:** Making readiness wait for replicas. A node would become unready whenever it is chosen as a candidate, and stay so after a forced recovery.
 - **Test:** `replaced_node_reports_the_rows_that_it_lacks_of_a_dead_node`.
+- **Cost:** The wait between two replacements is longer.

@@ -7,3 +7,4 @@ Found on 7d8482e by the independent operations tester, a model.
 - **Cause:** The binder copies the omitted option from the bound definition, and the commit overwrote both without comparing.
 - **Fix:** That of [writes-5](bug-writes-5-commit-applies-ddl-by-name.md): the commit expects the whole bound definition, and fails with `40001` otherwise.
 - **Test:** `setting_one_option_does_not_revert_a_concurrent_change_of_the_other`.
+- **Cost:** Such a transaction gets `40001`, and must be retried.

@@ -7,3 +7,4 @@ Found on 7d8482e by the independent operations tester, a model.
 - **Fix:** Only a statement that names `retention` confirms it. A short retention of the initial schema is recognized by its period alone, so
   that a change of its column does not pause it.
 - **Test:** `setting_only_the_column_neither_activates_nor_pauses_a_short_retention`.
+- **Cost:** None in availability. Its time was not measured.

@@ -8,3 +8,5 @@ Found by the independent writes tester, a model (`writes_update_blocks_expiry.py
 voters have already confirmed the retention, so it never holds the lock while it waits for them.
 
 **Test.** `updates_of_an_expired_row_do_not_postpone_expiry`.
+
+**Cost.** After a conflict, clients' deletions and updates of that table wait for the expiry.

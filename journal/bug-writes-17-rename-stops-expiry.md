@@ -7,3 +7,5 @@ Found by the independent writes tester, a model (`writes_rename_stops_expiry.py`
 **Fix.** It is looked up by id.
 
 **Test.** `renamed_initial_table_with_a_short_retention_expires`.
+
+**Cost.** None in availability. Its time was not measured.
