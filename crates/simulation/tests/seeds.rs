@@ -40,20 +40,6 @@ fn promises_hold_in_recoveries_with_a_cluster_id() {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
-#[should_panic(expected = "new node s009 serves no table")]
-fn known_bug_added_node_does_not_join_beside_an_erased_replica() {
-    check_simulation("--first-seed=322000075");
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-#[should_panic(expected = "and a foreign disk")]
-fn known_bug_empty_node_of_a_pair_joins_a_foreign_directory() {
-    check_simulation("--first-seed=322000109");
-}
-
-#[test]
 fn joins_stay_exact_while_new_keys_are_registered() {
     check_simulation("--schedule=new-keys --seed-count=32");
 }

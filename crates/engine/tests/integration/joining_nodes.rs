@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_catalog::{CatalogChange, SeedRecord, SeededFragment};
 use cutwise_engine::TestCluster;
-use cutwise_storage::{Disk, FragmentSeeder};
+use cutwise_storage::{Disk, DiskImage, FragmentSeeder};
 use cutwise_types::{Batch, NodeId, Value};
 use tokio::time::{sleep, timeout};
 
@@ -318,4 +318,34 @@ async fn no_modification_skips_the_seeded_rows_of_a_node_that_has_not_joined() {
     cluster.start_node(NodeId(3)).await.unwrap();
     cluster.wait_until_ready().await;
     check_script(&cluster, "0: DELETE FROM events WHERE cutwise_node = 's006' => DELETE 1").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_node_joins_beside_an_erased_replica() {
+    for is_erased_first in [false, true] {
+        let cluster = start_ring().await;
+        let erase_replica = async || {
+            cluster.crash_node(NodeId(0));
+            cluster.get_disk(NodeId(0)).restore_image(DiskImage::default());
+            cluster.start_node(NodeId(0)).await.unwrap();
+            sleep(20 * SECOND).await;
+        };
+        if is_erased_first {
+            erase_replica().await;
+        }
+        // The node gets two neighbours and one candidate, as it does beside a retired neighbour.
+        for links in [&[(0, 6)][..], &[(0, 6), (3, 6)]] {
+            apply_links(&cluster, &extend_ring(links), "").await.unwrap();
+        }
+        let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot();
+        assert_eq!(catalog.get_candidates(NEW_NODE), [NodeId(0)]);
+        if !is_erased_first {
+            erase_replica().await;
+        }
+        cluster.start_joining_node(NEW_NODE).await.unwrap();
+        sleep(30 * SECOND).await;
+        let script = "6: INSERT INTO events VALUES ('a') => INSERT 0 1
+                      1: SELECT id FROM events => [a]";
+        check_script(&cluster, script).await;
+    }
 }

@@ -131,8 +131,13 @@ fn check_damaged_candidates(context: &Context, state: &CopyState) -> Result<()> 
     let damaged =
         list_required_candidates(context, state).intersection(&state.get_home().damaged_candidates);
     // All disks of a new cluster are empty. Only a home that has run drops a candidate, which then
-    // is its witness and may still be unreachable.
-    let has_dropped_candidate = context.get_configuration().get_candidates(context.node).len() == 1
+    // is its witness and may still be unreachable. An added node gets no retired neighbour as a
+    // candidate, and takes no write before it has joined.
+    let configuration = context.get_configuration();
+    let is_new_node = configuration.joining_nodes.contains(context.node)
+        && configuration.was_readable == Some(false);
+    let has_dropped_candidate = !is_new_node
+        && configuration.get_candidates(context.node).len() == 1
         && context.list_neighbours(context.node).len() > 1;
     let last_position = state.get_last_position().max(state.log.get_evidence().watermark);
     if damaged.is_empty() || last_position.incarnation == 0 && !has_dropped_candidate {
