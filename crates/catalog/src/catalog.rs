@@ -98,6 +98,11 @@ impl Catalog {
         }
         let (version_sender, stored_version) =
             watch::channel(stored.as_ref().map_or(0, |stored| stored.version));
+        if !joins_existing_cluster
+            && stored.as_ref().is_some_and(|stored| stored.contradicts_genesis(&genesis))
+        {
+            mesh.record_catalog_mismatch();
+        }
         let is_established = stored.is_some();
         let initial = match stored {
             None if joins_existing_cluster => CatalogSnapshot { version: 0, ..genesis.clone() },

@@ -90,6 +90,13 @@ impl CatalogSnapshot {
             && list_tables(self) == list_tables(other)
     }
 
+    /// Whether this catalog began with another version 1 than `genesis`, and lacks one of its tables.
+    /// The fingerprint alone also differs after an upgrade or a change of the topology file.
+    pub(crate) fn contradicts_genesis(&self, genesis: &Self) -> bool {
+        self.genesis_fingerprint != genesis.genesis_fingerprint
+            && genesis.tables.keys().any(|name| !self.tables.contains_key(name))
+    }
+
     /// Whether changes can have led from `earlier` to this snapshot.
     pub(crate) fn can_follow(&self, earlier: &Self) -> bool {
         let keeps_name = |node| self.topology.get_name(node) == earlier.topology.get_name(node);

@@ -2,6 +2,7 @@
 //!
 //! The neighbour may run on a leftover directory of another installation. Such a node is alone with its
 //! id, so a node adopts only an id that at least half of the catalog's voters are known to have.
+//! One of two voters is half of them by itself, so it does not count if its catalog contradicts its files.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -28,6 +29,8 @@ pub(crate) struct VoterReport {
 pub(crate) struct ClusterEvidence {
     /// Whether this process has reached a majority of the voters, or has adopted its id.
     pub is_id_proven: bool,
+    /// Whether the stored catalog may be of another installation than this node's files.
+    has_catalog_mismatch: bool,
     /// The last report of each neighbour whose id this node has not adopted.
     reports: BTreeMap<NodeId, (ClusterId, VoterReport, Instant)>,
 }
@@ -64,13 +67,24 @@ impl Mesh {
         report.map(|(neighbour, id, _)| (neighbour, id))
     }
 
+    /// Keeps an empty node from adopting the cluster id from this node alone.
+    pub fn record_catalog_mismatch(&self) {
+        self.shared.cluster_evidence.lock().has_catalog_mismatch = true;
+    }
+
     pub(crate) fn create_voter_report(&self) -> VoterReport {
         let voters =
             self.shared.topology_update.lock().as_ref().map(|update| update.voters.clone());
         let (voters, is_id_proven) =
             (voters.unwrap_or_default(), self.shared.cluster_evidence.lock().is_id_proven);
         let bits = voters.iter().map(|voter| u32::from(is_id_proven || self.is_reachable(voter)));
-        let reached_mask = bits.fold(0, |mask, bit| mask << 1 | bit);
+        let mut reached_mask = bits.fold(0, |mask, bit| mask << 1 | bit);
+        if reached_mask.count_ones() == 1
+            && voters.len() == 2
+            && self.shared.cluster_evidence.lock().has_catalog_mismatch
+        {
+            reached_mask = 0;
+        }
         VoterReport { voter_count: voters.len() as u32, reached_mask }
     }
 

@@ -227,6 +227,72 @@ async fn one_empty_disk_needs_no_cluster_id_after_a_blackout() {
     }
 }
 
+const PAIR_SCHEMA: &str = "CREATE TABLE initial (id INTEGER)";
+
+async fn start_pair_with_schema(schema: &str, seed: u64) -> TestCluster {
+    TestCluster::start(Topology::from_pairs(2, &[(0, 1)]).unwrap(), schema, seed).await.unwrap()
+}
+
+/// Starts `empty_node` of a pair beside a directory that was installed with `foreign_schema`, and then
+/// beside the right one.
+async fn check_pair_beside_foreign_directory(empty_node: NodeId, foreign_schema: &str) {
+    let other_node = NodeId(1 - empty_node.0);
+    let installation = start_pair_with_schema(foreign_schema, 2).await;
+    check_script(&installation, "0: CREATE TABLE other (id INTEGER) => CREATE TABLE").await;
+    let cluster = start_pair_with_schema(PAIR_SCHEMA, 1).await;
+    check_script(&cluster, LOAD_SCRIPT).await;
+    let own_image = cluster.get_disk(other_node).take_image();
+    replace_disk(&cluster, other_node, installation.get_disk(other_node).take_image());
+    restart_with_empty_disks(&cluster, |&node| node == empty_node).await;
+    sleep(Duration::from_secs(40)).await;
+    let id = cluster.get_node(empty_node).unwrap().mesh.get_identity().get_id();
+    assert_eq!(id, None, "the empty node has joined the other installation");
+    replace_disk(&cluster, other_node, own_image);
+    cluster.start_node(other_node).await.unwrap();
+    sleep(Duration::from_secs(15)).await;
+    check_script(&cluster, READ_SCRIPT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_node_of_a_pair_does_not_join_a_directory_of_another_schema() {
+    for empty_node in [NodeId(0), NODE] {
+        for foreign_schema in ["", "CREATE TABLE unrelated (id INTEGER)"] {
+            check_pair_beside_foreign_directory(empty_node, foreign_schema).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the empty node has joined the other installation")]
+async fn known_bug_empty_node_of_a_pair_joins_an_installation_with_the_same_files() {
+    check_pair_beside_foreign_directory(NODE, PAIR_SCHEMA).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pair_that_dropped_its_initial_table_needs_no_cluster_id_after_a_blackout() {
+    let cluster = start_pair_with_schema(PAIR_SCHEMA, 1).await;
+    check_script(&cluster, LOAD_SCRIPT).await;
+    check_script(&cluster, "0: DROP TABLE initial => DROP TABLE").await;
+    restart_with_empty_disks(&cluster, |&node| node == NODE).await;
+    sleep(Duration::from_secs(15)).await;
+    check_script(&cluster, READ_SCRIPT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pair_with_an_edited_schema_file_needs_the_cluster_id_on_either_node() {
+    for configured_node in [NodeId(0), NODE] {
+        let original = start_pair_with_schema("", 2).await;
+        check_script(&original, LOAD_SCRIPT).await;
+        let cluster = start_pair_with_schema(PAIR_SCHEMA, 1).await;
+        replace_disk(&cluster, NODE, original.get_disk(NODE).take_image());
+        let id = original.get_node(NODE).unwrap().mesh.get_identity().get_id();
+        cluster.set_cluster_id(configured_node, id);
+        restart_with_empty_disks(&cluster, |&node| node != NODE).await;
+        sleep(Duration::from_secs(15)).await;
+        check_script(&cluster, READ_SCRIPT).await;
+    }
+}
+
 /// Returns whether the isolated node 3 keeps its tables, once node 1 has connected to it from `image`
 /// with the identity of `cluster`.
 async fn keeps_own_catalog(cluster: &TestCluster, image: DiskImage) -> bool {
