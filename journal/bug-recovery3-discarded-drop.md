@@ -9,5 +9,4 @@
   for a table of its catalog saves its rows as diverged.
 - **Cost:** One field in a candidate's report, in link protocol 16. No new kind of log entry was needed.
 - **Test:** `copies_that_applied_a_discarded_drop_store_the_table_again`. Its first form failed with `42P01` before the fix.
-- **What remains:** The independent tester of this fix, a model, saw the rows become diverged in 6 of 6 runs, once for each replica, because the home's first
-  manifest precedes the restoration. The advice now says to apply such rows once. The test's second case has that outcome.
+- **Afterwards:** The rows still [left their table, without a warning](bug-discarded-drop-gives-no-warning.md).

@@ -147,6 +147,26 @@ impl CatalogSnapshot {
         losses.filter(|(_, loss)| !loss.is_acknowledged).map(|(&home, _)| home).collect()
     }
 
+    /// Returns the change after which the rows of the reconciled `home` are read with a warning that
+    /// only an operator ends.
+    pub fn plan_permanent_loss(&self, home: NodeId) -> Result<CatalogChange> {
+        let record_loss = |incarnation| {
+            let position = Position { incarnation, ..Position::default() };
+            let candidates = NodeSet::new();
+            RecoveryChange::RecordPossibleLoss { candidates, position, watermark: position }
+                .apply_to(home)
+        };
+        // The second loss is past the fork of the first, so its resolution leaves the first one closed.
+        let previous = self.recovery.possible_losses.get(&home);
+        let fork_incarnation =
+            previous.map_or(0, |loss| loss.fork_incarnation).max(PossibleLoss::INCARNATION_MARGIN);
+        let mut changes = vec![record_loss(0), record_loss(fork_incarnation)];
+        let recorded = self.apply_change(&CatalogChange::Batch(changes.clone()))?;
+        let expected = recorded.recovery.possible_losses[&home].clone();
+        changes.push(RecoveryChange::ResolvePossibleLoss { expected }.apply_to(home));
+        Ok(CatalogChange::Batch(changes))
+    }
+
     /// Lists the names of the tables that keep diverged rows of `home`.
     pub fn list_diverged_tables(&self, home: NodeId) -> Vec<&str> {
         let entries = self.recovery.diverged_tables.iter().filter(|(_, writer)| **writer == home);

@@ -182,8 +182,14 @@ pub async fn restore_freed_tables(node: Node) {
             }
         }
         let restoration = async {
-            node.store.wait_for_configuration(node.catalog.refresh().await?.version).await;
-            node.store.restore_freed_tables().await
+            let catalog = node.catalog.refresh().await?;
+            node.store.wait_for_configuration(catalog.version).await;
+            let record_loss = async {
+                let change = catalog.plan_permanent_loss(node.get_id())?;
+                run_catalog_barrier(&node, node.catalog.propose(change).await?.version).await;
+                Ok(())
+            };
+            node.store.restore_freed_tables(record_loss).await
         };
         if let Err(error) = restoration.await {
             tracing::debug!(%error, "cannot restore a freed table yet");

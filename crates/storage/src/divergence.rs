@@ -29,6 +29,9 @@ pub use files::{DivergedCopy, DivergenceKind};
 pub struct DivergedRows {
     copy: DivergedCopy,
     pub tables: BTreeMap<TableId, TableSnapshot>,
+    /// For insertions, a hash of the log position and the row ids of each table. Copies on different
+    /// nodes that have the same hash have the same rows.
+    pub content_ids: BTreeMap<TableId, u64>,
     damaged_segment_ids: Vec<SegmentId>,
 }
 
@@ -64,8 +67,16 @@ impl Store {
             rows = fetch_deleted_rows(self.get_context(), &self.open_copy(copy.home), rows).await?;
         }
         let tables = rows.tables.iter().filter(|(_, table)| !table.parts.is_empty());
+        let content_ids = (tables.clone())
+            .filter(|_| copy.kind == DivergenceKind::Insertions)
+            .map(|(&id, table)| {
+                let mut row_ids = table.strip_rows().missing;
+                row_ids.remove_set(&table.missing);
+                (id, xxh3_64(&encode_message(&(copy.home, rows.position, id, row_ids))))
+            })
+            .collect();
         let tables = tables.map(|(&id, table)| (id, table.create_snapshot())).collect();
-        Ok(DivergedRows { copy, tables, damaged_segment_ids })
+        Ok(DivergedRows { copy, tables, content_ids, damaged_segment_ids })
     }
 
     /// Removes `rows` from their copy. Fails if the rows of damaged segments remain in it.

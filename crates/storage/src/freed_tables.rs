@@ -50,8 +50,12 @@ impl Store {
         !list_freed_tables(context, context.node, &copy.read_state().fragment).is_empty()
     }
 
-    /// The voters must have confirmed the configuration. A table that no replica has kept is empty.
-    pub async fn restore_freed_tables(&self) -> Result<()> {
+    /// The voters must have confirmed the configuration. A table that no replica has kept is empty,
+    /// and becomes readable only after `record_loss` has succeeded.
+    pub async fn restore_freed_tables(
+        &self,
+        record_loss: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         // No later entry changes a freed table, so other writes proceed during the requests.
         drop(self.begin_write().await?);
         let context = self.get_context();
@@ -67,10 +71,16 @@ impl Store {
             }
             manifests.push(manifest);
         }
+        let ids = list_freed_tables(context, copy.home, &fragment);
+        if ids.iter().any(|&id| manifests.iter().all(|manifest| manifest.get_table(id).is_dropped))
+        {
+            record_loss.await?;
+        }
         let _guard = self.begin_write().await?;
         copy.update_state(|state| {
             let mut changes = Vec::new();
-            for id in list_freed_tables(context, copy.home, &fragment) {
+            let configuration = context.get_configuration();
+            for id in ids.into_iter().filter(|&id| !configuration.is_table_dropped(copy.home, id)) {
                 let mut tables = manifests.iter().map(|manifest| manifest.get_table(id));
                 let table = tables.find(|table| !table.is_dropped).unwrap_or_else(|| {
                     // A former replica may still have rows, and catch up from the log.

@@ -169,10 +169,12 @@ async fn disks_that_return_after_the_home_has_continued_keep_their_rows_in_table
     cluster.crash_node(CENTRE);
     cluster.get_disk(CENTRE).restore_image(image);
     return_node(&cluster, CENTRE).await;
-    assert_eq!(read_diverged_tables(&cluster).await, [["2|3"], ["2|3"]]);
+    // The second disk has the same rows, so it gives no further table, and keeps no file.
+    assert_eq!(read_diverged_tables(&cluster).await, [["2|3"]]);
+    assert_eq!(cluster.get_node(CENTRE).unwrap().store.list_diverged_copies().await.unwrap(), []);
     let local_query = format!("SET cutwise.scope = 'local'; {COUNT}");
     assert_eq!(count_rows(&cluster, CENTRE, &local_query).await, (0, true));
-    let script = "7: SELECT node FROM cutwise.nodes WHERE diverged_tables LIKE '%,%' => [s004]";
+    let script = "7: SELECT node FROM cutwise.nodes WHERE diverged_tables LIKE 'events%' => [s004]";
     check_script(&cluster, script).await;
 }
 

@@ -116,10 +116,33 @@ async fn known_bug_forced_recovery_discards_a_view_that_only_a_lost_voter_knows(
     check_script(&cluster, "0: TABLE event_ids => [1]").await;
 }
 
+async fn has_loss_warning(cluster: &TestCluster, node: NodeId, query: &str) -> bool {
+    let mut session = cluster.open_session(node);
+    session.run_sql(query).await.unwrap();
+    session.take_warnings().concat().contains("s000 may lack acknowledged writes")
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the row has left its table")]
+async fn known_bug_rows_leave_their_table_when_a_node_returns_after_a_discarded_drop() {
+    let drop_table = async |cluster: &TestCluster| {
+        sleep(30 * SECOND).await;
+        check_script(cluster, "0: DROP TABLE events => DROP TABLE").await;
+        sleep(30 * SECOND).await;
+    };
+    let cluster = lose_effects(3, drop_table).await;
+    check_script(&cluster, FORCE).await;
+    let query = "SELECT id FROM events WHERE cutwise_node = 's000'";
+    assert_eq!(retry_statement(&cluster, NodeId(2), query).await, ["1"]);
+    return_lost_node(&cluster).await;
+    let rows = retry_statement(&cluster, NodeId(2), query).await;
+    assert_eq!(rows, ["1"], "the row has left its table");
+}
+
 #[tokio::test(start_paused = true)]
 async fn copies_that_applied_a_discarded_drop_store_the_table_again() {
     // After the delay, the home's log has advanced, and its replicas catch up from a manifest.
-    for (delay, expected) in [(0, ("1", "")), (30, ("", "1,1"))] {
+    for (delay, expected) in [(0, ("1", "")), (30, ("", "1"))] {
         let drop_table = async |cluster: &TestCluster| {
             sleep(delay * SECOND).await;
             check_script(cluster, "0: DROP TABLE events => DROP TABLE").await;
@@ -136,6 +159,16 @@ async fn copies_that_applied_a_discarded_drop_store_the_table_again() {
         let rows = cluster.run_sql(LOST_NODE, query).await.unwrap().format_rows();
         let diverged_rows = read_kept_tables(&cluster, "events").await.1;
         assert_eq!((&*rows.join(","), &*diverged_rows.join(",")), expected);
+
+        for node in [LOST_NODE, NodeId(2)] {
+            assert_eq!(has_loss_warning(&cluster, node, query).await, rows.is_empty());
+        }
+        if rows.is_empty() {
+            return_lost_node(&cluster).await;
+            assert!(has_loss_warning(&cluster, LOST_NODE, query).await);
+            retry_statement(&cluster, NodeId(2), "ALTER CLUSTER ACKNOWLEDGE LOSS 's000'").await;
+            assert!(!has_loss_warning(&cluster, LOST_NODE, query).await);
+        }
 
         // Each home then restores its rows from the other one.
         cluster.crash_node(NodeId(1));
