@@ -5,9 +5,9 @@
   `57P03` beside a partition. A count over a many-to-many join went from 0.03 s to a timeout, although no row was invalid.
 - **Cause:** Every statement that could meet an invalid row got a fence, which materializes the whole join.
 - **Fix:** A statement first runs without its fences. Only after a data exception is it bound again with them, on the transaction's earlier
-  writes. A statement that runs on another home keeps its fences, because an error fails the transaction there.
+  writes. On another home, that run follows a savepoint. Filters outside a fence still prune homes, by their names alone.
 - **Remains:** Inside a view, other roles than administrators always get the fences. The error of a first run, or just its record in
   `cutwise.queries`, would reveal an omitted row, which is worse than a slow or refused query.
 - **Cost:** Such a statement is bound twice, and with an invalid row it runs twice.
 - **Test:** `view_barriers::fallible_filter_prunes_a_cte_with_two_uses`. Statements of that form failed on running nodes before the fix.
-  `known_bug_fallible_filter_does_not_prune_an_inner_view_for_a_restricted_role` shows the rest.
+  `fallible_filter_prunes_an_inner_view_for_a_restricted_role` and `fallible_filter_prunes_a_cte_in_a_routed_transaction` were expected failures.

@@ -1,10 +1,9 @@
-# An `EXISTS` is not matched with its key of a grouping set (open)
+# A subquery or negation is not matched with its key of a grouping set
 
-- **Found by:** The independent tester of the SQL fixes, a model.
-- **Symptom:** With `GROUPING SETS ((EXISTS (...)), (a))`, the same `EXISTS` in the select list is false in a row where PostgreSQL
-  gives NULL. Of 1,892 generated queries with grouping sets, 20 differed, before and after bug-rewritten-group-keys.md. The 14 that were
-  read have a subquery inside a key, or a negated key.
-- **Cause:** Not diagnosed. A similar query over `VALUES` had the right number of NULLs.
-- **Fix:** Not attempted.
-- **Cost:** None.
-- **Test:** `known_bug_exists_is_not_matched_with_its_grouping_key`. No negated form has a test.
+Found by the independent tester of the SQL fixes, a model.
+
+- **Symptom:** such a key had a value in rows where PostgreSQL gives NULL, in 20 of 1,892 generated queries.
+- **Cause:** each occurrence of a subquery got its own column, and some negations were not simplified as PostgreSQL simplifies them.
+- **Fix:** equal subqueries are matched with the key. Negated `ANY` and `ALL`, and `IS DISTINCT FROM NULL`, are rewritten first.
+- **Test:** `exists_is_matched_with_its_grouping_key`. No negated form has a test.
+- **Cost:** the subqueries of a grouped query are compared when it is bound.

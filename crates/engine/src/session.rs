@@ -77,6 +77,8 @@ pub struct Session {
     pub(crate) is_binding_outdated: bool,
     /// A fence keeps filters and aggregates out of a join, so a statement first runs without any.
     pub(crate) omits_optional_fences: bool,
+    /// The savepoint that a routed transaction's home creates before a run without fences.
+    pub(crate) unfenced_savepoint_id: Option<u64>,
     pub(crate) has_optional_fence: Arc<AtomicBool>,
     /// Set in a session that runs the writes of another node's client.
     pub(crate) routed_binding: Option<Binding>,
@@ -120,6 +122,7 @@ impl Session {
             excluded_homes: NodeSet::new(),
             is_binding_outdated: false,
             omits_optional_fences: false,
+            unfenced_savepoint_id: None,
             has_optional_fence: Arc::default(),
             routed_binding: None,
             is_whole_transaction: false,
@@ -329,10 +332,11 @@ impl Session {
         let (mut restart_count, remaining_read_count) = (0, self.transaction.remaining_read_count);
         self.excluded_homes = NodeSet::new();
         let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
-        // The writes before the run without fences, while that is tried.
-        let (mut earlier_writes, mut needs_fences) = (None, false);
+        // Only a whole transaction writes rows before it has evaluated all of them.
+        let mut earlier_writes = self.is_whole_transaction.then(|| self.transaction.writes.clone());
+        let mut needs_fences = false;
+        (self.omits_optional_fences, self.unfenced_savepoint_id) = (false, None);
         loop {
-            self.omits_optional_fences = earlier_writes.is_some();
             let statement = self.bind_command(command, parameters).await;
             if let Err(error) = self.node_selection.check_any_node_readable(&self.bound_catalog) {
                 self.node_selection = Arc::default();
@@ -344,9 +348,17 @@ impl Session {
                 continue;
             }
             let statement = statement?;
-            if !needs_fences && earlier_writes.is_none() && self.can_try_without_fences(&statement)
+            if !needs_fences
+                && !self.omits_optional_fences
+                && self.has_optional_fence.load(Ordering::Relaxed)
             {
-                earlier_writes = Some(self.transaction.writes.clone());
+                self.omits_optional_fences = true;
+                // A whole transaction starts again in a new remote session.
+                if !self.is_whole_transaction {
+                    earlier_writes = Some(self.transaction.writes.clone());
+                    self.latest_savepoint_id += 1;
+                    self.unfenced_savepoint_id = Some(self.latest_savepoint_id);
+                }
                 continue;
             }
             if let Some(description) = &command.description {
@@ -362,19 +374,20 @@ impl Session {
             self.is_binding_outdated |=
                 outcome.as_ref().is_err_and(cutwise_expression::select_portable_functions)
                     && self.transaction.routed.is_none();
-            let is_data_exception = |error: &Error| error.state.0.starts_with(b"22");
-            if outcome.as_ref().is_err_and(is_data_exception)
-                && self.transaction.routed.is_none()
-                && let Some(writes) = earlier_writes.take()
-            {
-                (self.transaction.writes, needs_fences) = (writes, true);
+            if self.omits_optional_fences && outcome.as_ref().is_err_and(can_depend_on_row) {
+                (self.omits_optional_fences, needs_fences) = (false, true);
                 self.is_binding_outdated = true;
             }
+            let may_have_committed =
+                self.transaction.routed.as_ref().is_some_and(|routed| routed.may_have_committed());
             match self.node_selection.get_next_excluded_homes() {
-                _ if restart_count >= MAX_RESTART_COUNT => return outcome,
+                _ if restart_count >= MAX_RESTART_COUNT || may_have_committed => return outcome,
                 Some(homes) => self.excluded_homes = homes,
                 None if self.is_binding_outdated && outcome.is_err() => {}
                 None => return outcome,
+            }
+            if let Some(writes) = &earlier_writes {
+                self.undo_statement_writes(writes.clone());
             }
             self.transaction.remaining_read_count = remaining_read_count;
             self.inlined_row_memory = Arc::default();
@@ -382,13 +395,15 @@ impl Session {
         }
     }
 
-    /// An error on another home would fail the transaction there.
-    fn can_try_without_fences(&self, statement: &Statement) -> bool {
-        let is_routed = matches!(statement, Statement::Update(change) | Statement::Delete(change)
-            if change.home != Some(self.node.get_id()));
-        self.has_optional_fence.load(Ordering::Relaxed)
-            && !is_routed
-            && self.transaction.routed.is_none()
+    /// `writes` are those of the transaction before the statement.
+    fn undo_statement_writes(&mut self, writes: crate::write_set::WriteSet) {
+        let transaction = &mut self.transaction;
+        (transaction.bulk_loads)
+            .retain(|id, _| writes.tables.get(id).is_some_and(|table| table.is_spilled));
+        transaction.writes = writes;
+        if let Some((routed, id)) = transaction.routed.as_mut().zip(self.unfenced_savepoint_id) {
+            routed.record_rollback(id);
+        }
     }
 
     /// May be dropped at any point. Only a routed write or `ALTER CLUSTER` can commit here, which
@@ -630,4 +645,9 @@ pub(crate) async fn run_until_interrupted<T>(
         result = work => result,
         error = interruption => Err(error),
     }
+}
+
+/// Whether an expression can raise `error` for some rows only.
+fn can_depend_on_row(error: &Error) -> bool {
+    matches!(&error.state.0[..2], b"0A" | b"21" | b"22" | b"54")
 }

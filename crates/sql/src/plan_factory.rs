@@ -11,6 +11,7 @@ use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_runtime::check_cancellation;
 use cutwise_types::{DataType, Error, Result};
 
+use crate::binder::LowerBounds;
 use crate::parser::create_limit_error;
 use crate::predicate::apply_filters;
 use crate::properties::measure_size;
@@ -24,7 +25,9 @@ const MAX_PREDICATE_GROWTH_NODES: usize = 200_000;
 #[derive(Default)]
 pub struct PlanFactory {
     pub columns: ColumnAllocator,
-    relation_count: u32,
+    pub relation_count: u32,
+    /// A copy of a column has the entry of its original.
+    pub lower_bounds: LowerBounds,
     copied_node_count: usize,
     predicate_growth_node_count: usize,
 }
@@ -108,9 +111,14 @@ impl PlanFactory {
         Ok((id, self.renew_ids(&value)?.0))
     }
 
-    fn renew_ids(&mut self, plan: &Plan) -> Result<(Plan, BTreeMap<ColumnId, ColumnId>)> {
+    pub fn renew_ids(&mut self, plan: &Plan) -> Result<(Plan, BTreeMap<ColumnId, ColumnId>)> {
         self.record_copy(measure_size(plan))?;
         let (copy, new_ids) = self.columns.copy_plan(plan);
+        for (id, new_id) in &new_ids {
+            if let Some(&bound) = self.lower_bounds.get(id) {
+                self.lower_bounds.insert(*new_id, bound);
+            }
+        }
         let copy = copy.rewrite_bottom_up(&mut |mut operator| {
             let id = match &mut operator {
                 Plan::Let { id, .. } => id,

@@ -32,6 +32,10 @@ pub struct RoutedTransaction {
 }
 
 impl RoutedTransaction {
+    pub fn may_have_committed(&self) -> bool {
+        self.is_committed || self.is_committing && self.channel.is_in_doubt
+    }
+
     pub fn record_rollback(&mut self, savepoint_id: u64) {
         self.rollback_id = Some(self.rollback_id.map_or(savepoint_id, |id| id.min(savepoint_id)));
     }
@@ -255,6 +259,7 @@ impl Session {
                 .savepoints
                 .iter()
                 .map(|savepoint| savepoint.id)
+                .chain(self.unfenced_savepoint_id)
                 .collect(),
             is_in_block: !is_last && !self.is_whole_transaction,
             is_last,

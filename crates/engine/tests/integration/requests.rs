@@ -231,20 +231,36 @@ async fn temporary_rows_in_a_plan_count_against_the_memory_limit() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "indexrelid => [1]")]
-async fn known_bug_array_beside_an_index_vector_has_shifted_subscripts() {
+async fn array_with_an_unknown_lower_bound_is_not_subscripted_or_stored() {
     check_on_new_cluster(
-        "0: SELECT (coalesce(conkey, indkey::int2[]))[1] FROM pg_index JOIN pg_constraint ON conindid = indexrelid => [1]",
+        "0: SELECT (coalesce(conkey, indkey::int2[]))[1] FROM pg_index JOIN pg_constraint ON conindid = indexrelid => 0A000 pg_index
+         0: SELECT (CASE WHEN indisprimary THEN '{7}' ELSE indkey::int2[] END)[1] FROM pg_index => 0A000 pg_index
+         0: SELECT array_lower(k, 1) FROM (SELECT indkey::int2[] AS k FROM pg_index UNION ALL SELECT '{7}') q => 0A000 pg_index
+         0: SELECT (lag(indkey::int2[], 1, '{7}') OVER ())[1] FROM pg_index => 0A000 pg_index
+         0: WITH RECURSIVE r (k) AS (SELECT indkey::int2[] FROM pg_index UNION SELECT k[0:0] FROM r) TABLE r => 0A000 pg_index
+         0: CREATE TABLE keys AS SELECT indkey FROM pg_index => 0A000 slice
+         0: CREATE TABLE keys AS SELECT DISTINCT indkey[:] AS k FROM pg_index => SELECT 1
+         0: INSERT INTO keys SELECT indkey FROM pg_index => 0A000 slice
+         0: UPDATE keys SET k = (SELECT min(indkey) FROM pg_index) WHERE cutwise_node = 's000' => 0A000 slice
+         0: SELECT k[1] FROM keys => [1]",
     )
     .await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"[f, t]\"")]
-async fn known_bug_exists_is_not_matched_with_its_grouping_key() {
+async fn exists_is_matched_with_its_grouping_key() {
     check_on_new_cluster(
         "0: CREATE TABLE g AS SELECT 1 AS a, 'x'::text AS t => SELECT 1
          0: SELECT EXISTS (SELECT WHERE a = 1) FROM g GROUP BY GROUPING SETS (((EXISTS (SELECT WHERE a = 1))), (a, t)) ORDER BY 1 => [t, NULL]",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn signs_and_rollup_keys_are_parsed_as_in_postgresql() {
+    check_on_new_cluster(
+        "0: SELECT - -2 ^ 2 => [4]
+         0: SELECT (g + 1) * 2 FROM generate_series(1, 1) g GROUP BY ROLLUP ((g + 1) * 2) ORDER BY 1 => [4, NULL]",
     )
     .await;
 }

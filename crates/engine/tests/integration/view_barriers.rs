@@ -189,6 +189,10 @@ async fn conditions_of_a_view_do_not_read_the_rows_that_an_inner_view_omits() {
 
 /// Runs `script` while `s002`, which its statements exclude, is unreachable.
 async fn check_pruning(script: &str) {
+    check_pruning_with_setup("", script).await;
+}
+
+async fn check_pruning_with_setup(additional_setup: &str, script: &str) {
     let schema =
         "CREATE TABLE readings (meter INT); CREATE TABLE meters (meter INT) WITH (nodes = 's000')";
     let cluster = TestCluster::start(build_ring(), schema, 1).await.unwrap();
@@ -196,7 +200,7 @@ async fn check_pruning(script: &str) {
         CREATE VIEW base AS SELECT r.cutwise_node AS node FROM readings r JOIN meters USING (meter);
         CREATE VIEW first_site AS SELECT * FROM base WHERE substr(node, 2)::int < 1;
         CREATE ROLE clerk NOACCESS PASSWORD 'first'; GRANT SELECT ON first_site TO clerk";
-    cluster.run_sql(NodeId(0), setup).await.unwrap();
+    cluster.run_sql(NodeId(0), &format!("{setup}; {additional_setup}")).await.unwrap();
     [2, 3].into_iter().for_each(|index| cluster.crash_node(NodeId(index)));
     crate::harness::check_script(&cluster, script).await;
 }
@@ -210,14 +214,30 @@ async fn fallible_filter_prunes_a_cte_with_two_uses() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "57P03")]
-async fn known_bug_fallible_filter_does_not_prune_an_inner_view_for_a_restricted_role() {
+async fn fallible_filter_prunes_an_inner_view_for_a_restricted_role() {
     check_pruning("0@clerk: SELECT count(*) FROM first_site => [1]").await;
+    for query in [
+        "SELECT node FROM base GROUP BY node",
+        "SELECT node FROM base UNION SELECT cutwise_node FROM readings",
+        "SELECT node FROM base WHERE 10 / length(node) > 0",
+        "SELECT node, rank() OVER (PARTITION BY node) FROM base",
+        "SELECT cutwise_node AS node FROM readings a JOIN readings b USING (cutwise_node)",
+        "SELECT cutwise_node AS node FROM readings a LEFT JOIN readings b USING (cutwise_node)",
+    ] {
+        check_pruning_with_setup(
+            &format!(
+                "CREATE VIEW sites AS SELECT *, substr(node, 2)::int AS site FROM ({query}) q;
+                CREATE VIEW selected AS SELECT * FROM sites WHERE site < 1;
+                GRANT SELECT ON selected TO clerk"
+            ),
+            "0@clerk: SELECT node, site FROM selected => [s000|0]",
+        )
+        .await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no current copy")]
-async fn known_bug_fallible_filter_does_not_prune_a_cte_in_a_routed_transaction() {
+async fn fallible_filter_prunes_a_cte_in_a_routed_transaction() {
     check_pruning(
         "1: BEGIN; INSERT INTO meters (cutwise_node, meter) VALUES ('s000', 2) => INSERT 0 1
          1: WITH c AS (SELECT substr(node, 2)::int AS site FROM base) SELECT count(*) FROM c a, c b WHERE a.site < 1 AND b.site < 1 => [1]",
@@ -237,6 +257,60 @@ async fn write_that_needs_a_fence_is_applied_once() {
          0: UPDATE counters SET total = total + 1 WHERE cutwise_node = 's000' AND id IN ({source}); COMMIT => COMMIT
          1: UPDATE counters SET total = total + 1 WHERE cutwise_node = 's000' AND id IN ({source}) => UPDATE 1
          0: SELECT * FROM counters, copied, kept ORDER BY 1 => [1|0|7|7, 7|2|7|7]"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn routed_transaction_keeps_its_writes_if_a_statement_needs_a_fence() {
+    let source = "WITH c AS (SELECT note::int AS id FROM notes JOIN kinds USING (kind)) \
+        SELECT id FROM c WHERE id = 7 AND EXISTS (TABLE c)";
+    let insert = "INSERT INTO counters (cutwise_node, id) VALUES";
+    let update = format!(
+        "UPDATE counters SET total = total + 1 WHERE cutwise_node = 's000' AND id IN ({source})"
+    );
+    crate::harness::check_on_new_cluster(&format!(
+        "0: CREATE TABLE kinds AS SELECT 1 AS kind => SELECT 1
+         0: CREATE TABLE notes AS SELECT * FROM (VALUES (1, '7'), (2, 'text')) v (kind, note) => SELECT 2
+         1: BEGIN; {insert} ('s000', 7); {update} => UPDATE 1
+         1: SELECT total FROM counters WHERE id IN ({source}) => [1]
+         1: SAVEPOINT first; {insert} ('s000', 8); {update}; ROLLBACK TO first => ROLLBACK
+         1: {update}; SAVEPOINT second; {update} AND 1 / (id - 7) = 0 => 22012
+         1: ROLLBACK TO second; COMMIT => COMMIT
+         1: BEGIN; {update}; COMMIT => COMMIT
+         1: {insert} ('s000', 9); {update} => UPDATE 1
+         1: {insert} ('s000', 10); {update} AND 1 / (id - 7) = 0 => 22012
+         0: SELECT * FROM counters ORDER BY 1 => [7|4, 9|0]"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn omitted_row_with_an_unsupported_value_does_not_fail_a_cte() {
+    crate::harness::check_on_new_cluster(
+        "0: CREATE TABLE kinds AS SELECT 1 AS kind => SELECT 1
+         0: CREATE TABLE notes AS SELECT * FROM (VALUES (1, '{7}'), (2, '{{1},{2}}')) v (kind, note) => SELECT 2
+         0: SELECT note::int[] FROM notes => 0A000
+         0: WITH c AS (SELECT (note::int[])[1] AS id FROM notes JOIN kinds USING (kind)) SELECT id FROM c WHERE id = 7 AND EXISTS (TABLE c) => [7]",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_spill_before_a_fence_is_needed_are_stored_once() {
+    // Pruning removes both subqueries, so the plan without fences is streamed.
+    let source = "WITH valid AS (SELECT *, cutwise_node AS home FROM staging s WHERE is_valid \
+            OR EXISTS (SELECT FROM staging o WHERE o.id = s.id AND o.cutwise_node = 's001')) \
+        SELECT id, note FROM valid WHERE raw::int > 0 \
+            AND NOT EXISTS (SELECT FROM valid o WHERE o.id = valid.id AND o.home = 's001')";
+    crate::harness::check_on_new_cluster(&format!(
+        "0: CREATE TABLE staging (id int, raw text, note text, is_valid boolean) WITH (nodes = 's000') => CREATE TABLE
+         0: CREATE TABLE inserted (id int, note text) => CREATE TABLE
+         0: INSERT INTO staging SELECT n, '1', n || repeat('x', 130), true FROM generate_series(1, 300000) n => INSERT 0 300000
+         0: INSERT INTO staging VALUES (0, 'n/a', '', false) => INSERT 0 1
+         0: INSERT INTO inserted {source} => INSERT 0 300000
+         0: CREATE TABLE created AS {source} => SELECT 300000
+         0: SELECT (SELECT count(*) FROM inserted), count(*) FROM created => [300000|300000]"
     ))
     .await;
 }

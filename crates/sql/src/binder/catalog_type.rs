@@ -9,6 +9,7 @@ use cutwise_expression::{
     Coercion, Expr, MAX_VARCHAR_LENGTH, Operand, Resolver, evaluate_constant,
 };
 use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, SqlState, Text, Value};
+use itertools::Itertools;
 use sqlparser::ast;
 
 use super::Binder;
@@ -228,6 +229,34 @@ impl Binder<'_> {
         }
         let oid = self.resolver.coerce(operand, &DataType::Oid, Coercion::Explicit)?;
         self.resolver.coerce(oid, &DataType::BigInt, Coercion::Implicit)
+    }
+
+    /// Returns the constant `text` as a value of `data_type`, if that is a type such as `regclass`.
+    pub(super) fn parse_name_literal(
+        &mut self,
+        text: &Expr,
+        data_type: &DataType,
+    ) -> Result<Option<Expr>> {
+        let Some(kind) = get_named_kind(data_type) else { return Ok(None) };
+        let oid = self.convert_to_oid(text.clone(), kind)?;
+        Ok(Some(self.convert_to_name(oid, kind)?.cast_to(data_type.clone())))
+    }
+
+    /// Parses the untyped literals among `operands`, if all others have one type such as `regclass`.
+    pub(super) fn convert_name_literals(&mut self, operands: &mut [Operand]) -> Result<()> {
+        let common_type = operands.iter().filter_map(Operand::get_type).all_equal_value().ok();
+        let Some(data_type) = common_type.filter(|found| get_named_kind(found).is_some()).cloned()
+        else {
+            return Ok(());
+        };
+        for operand in operands {
+            if let Operand::Unknown(Some(text)) = operand
+                && let Some(name) = self.parse_name_literal(&Expr::text(text), &data_type)?
+            {
+                *operand = name.into();
+            }
+        }
+        Ok(())
     }
 
     /// Replaces the object names in a comparison with OIDs, unless they are compared with text.

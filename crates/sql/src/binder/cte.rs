@@ -116,6 +116,7 @@ impl Binder<'_> {
     pub(super) fn add_cte(&mut self, syntax: &ast::Cte, query: BoundQuery) -> Result<()> {
         let ast::Cte { alias, materialized, .. } = syntax;
         let BoundQuery { mut plan, names, .. } = query;
+        self.track_vectors(&plan);
         let is_expensive = |operator: &Plan| {
             matches!(operator, Plan::Recursive(_) | Plan::Marginals(_) | Plan::Window(_))
         };
@@ -141,6 +142,18 @@ impl Binder<'_> {
             self.ctes.push(Cte { name, kind, ..Cte::default() });
         }
         Ok(())
+    }
+
+    /// Adds a copy of each unnamed CTE that `plan` reads.
+    pub(super) fn add_shared_subqueries(&self, mut plan: Plan) -> Plan {
+        for cte in self.ctes.iter().rev().filter(|cte| cte.name == UNNAMED_CTE) {
+            if let CteKind::Shared(id, value) = &cte.kind
+                && count_references(&plan, *id) > 0
+            {
+                plan = Plan::Let { id: *id, value: Box::new(value.clone()), body: Box::new(plan) };
+            }
+        }
+        plan
     }
 
     /// Ends the scope of the CTEs from `first_index` on, and adds those that `plan` shares.
@@ -207,7 +220,6 @@ impl Binder<'_> {
                 copies.add_nested_copies(&new_ids);
             }
         }
-        self.track_copied_vectors(index, &copy);
         Ok(Some(Relation::new(copy, Some(name), &self.ctes[index].column_names)))
     }
 }

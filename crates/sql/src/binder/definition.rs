@@ -144,6 +144,9 @@ impl Binder<'_> {
     /// Gives `schema` the columns of `query`.
     fn bind_table_source(&mut self, query: &ast::Query, schema: &mut TableSchema) -> Result<Plan> {
         let query = self.bind_result_query(query)?;
+        for field in query.plan.get_fields() {
+            self.reject_stored_vector(&field.to_expr())?;
+        }
         for OutputColumn { name, data_type } in query.columns {
             check_column_name(&name)?;
             let element_type = data_type.get_element_type().unwrap_or(&data_type);

@@ -75,7 +75,8 @@ impl Binder<'_> {
         construct: &str,
         syntax: &[&ast::Expr],
     ) -> Result<(Vec<Expr>, DataType)> {
-        let operands = self.bind_operands(syntax)?;
+        let mut operands = self.bind_operands(syntax)?;
+        self.convert_name_literals(&mut operands)?;
         let (exprs, data_type) = self.resolver.coerce_to_common_type(construct, operands)?;
         syntax.iter().for_each(|operand| self.infer_parameter_type(operand, &data_type));
         Ok((exprs, data_type))
@@ -93,6 +94,9 @@ impl Binder<'_> {
         arguments: &[&ast::Expr],
         mut operands: Vec<Operand>,
     ) -> Result<Expr> {
+        if matches!(name, "coalesce" | "array") {
+            self.convert_name_literals(&mut operands)?;
+        }
         self.convert_compared_names(name, &mut operands)?;
         if self.is_describing() {
             let types: Vec<_> = operands.iter().map(Operand::get_type).collect();
@@ -114,7 +118,11 @@ impl Binder<'_> {
 
     pub(super) fn bind_operand(&mut self, syntax: &ast::Expr) -> Result<Operand> {
         match strip_parentheses(syntax) {
-            ast::Expr::Value(literal) => self.bind_literal(&literal.value),
+            ast::Expr::Value(literal) => {
+                let operand = self.bind_literal(&literal.value)?;
+                self.record_parameter_use(syntax, &operand);
+                Ok(operand)
+            }
             syntax => {
                 let bind = |binder: &mut Self| binder.bind_typed(syntax);
                 Ok(self.descend(|binder| binder.record_spelling(syntax, bind))?.into())
@@ -217,13 +225,26 @@ impl Binder<'_> {
             return Ok(build_not(self.bind_boolean(operand)?));
         }
         // In PostgreSQL a sign binds more tightly than `^`; in sqlparser it does not.
+        let (mut signs, mut power) = (vec![operator], operand);
+        while let ast::Expr::UnaryOp {
+            op: sign @ (UnaryOperator::Minus | UnaryOperator::Plus),
+            expr,
+        } = power
+        {
+            signs.push(sign);
+            power = expr;
+        }
         if let (
             UnaryOperator::Minus,
             ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right },
-        ) = (operator, operand)
+            [outer_signs @ .., inner_sign],
+        ) = (operator, power, &signs[..])
         {
             check_precedence(left, &BinaryOperator::PGExp, right)?;
-            let base = self.descend(|binder| binder.bind_unary(operator, left))?;
+            let mut base = self.descend(|binder| binder.bind_unary(inner_sign, left))?;
+            for sign in outer_signs.iter().rev() {
+                base = self.resolver.resolve_call(&sign.to_string(), vec![base])?;
+            }
             let operands = vec![base.into(), self.bind_operand(right)?];
             return self.resolve_bound_call("^", &[left, right], operands);
         }

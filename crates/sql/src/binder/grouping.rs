@@ -202,7 +202,7 @@ impl Binder<'_> {
         }
         let checkpoint = self.create_level_checkpoint();
         let keys: Vec<Expr> = self.enter_clause(Clause::Scalar("GROUPING"), |binder| {
-            arguments.iter().map(|argument| binder.bind_expr(argument)).collect()
+            arguments.iter().map(|argument| binder.bind_key(argument)).collect()
         })?;
         let bind = |binder: &mut Self| binder.bind_grouping_call(arguments);
         if let Some(result) = self.bind_in_owning_level(&keys, checkpoint, bind)? {
@@ -334,6 +334,7 @@ impl Binder<'_> {
             .iter()
             .map(|(_, call)| call.function == AggregateFunction::Count)
             .collect();
+        self.track_vectors(&Plan::Aggregate(Box::new(aggregate.clone())));
         let shared = self.share_input(&mut aggregate)?;
         let mut fields = Plan::Aggregate(Box::new(aggregate.clone())).get_fields();
         let mut inputs = Vec::new();

@@ -28,6 +28,7 @@ impl Binder<'_> {
             let signature = resolve_signature("=", &[value.get_type(), item_type.as_ref()])?;
             let compared_type =
                 &find_common_type("IN", signature.parameter_types.iter().map(Some))?;
+            self.record_parameter_use(value_syntax, &value);
             self.infer_parameter_type(value_syntax, &signature.parameter_types[0]);
             // The typed NULL makes `compared_type` the common type of the call.
             let mut operands =

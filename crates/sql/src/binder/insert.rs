@@ -8,6 +8,7 @@ use cutwise_types::{ColumnSchema, Error, Result, SqlState, TableSchema, TimeZone
 use itertools::Itertools;
 use sqlparser::ast;
 
+use super::literal::match_parameter;
 use super::naming::{get_target_column_name, get_unqualified_name};
 use super::query::count_values_columns;
 use super::scope::{Clause, Scope};
@@ -143,6 +144,7 @@ impl Binder<'_> {
                     for (&index, cell) in targets.iter().zip(&cells.content) {
                         row[index] = binder.bind_column_value(cell, &table.columns[index])?;
                     }
+                    binder.infer_assigned_parameter_types();
                 }
                 binder.build_values(rows)
             });
@@ -163,9 +165,12 @@ impl Binder<'_> {
         value: impl Into<Operand>,
         column: &ColumnSchema,
     ) -> Result<Expr> {
-        self.resolver.coerce(value, &column.data_type, Coercion::Assignment).map_err(|error| {
+        let value = self.resolver.coerce(value, &column.data_type, Coercion::Assignment);
+        let value = value.map_err(|error| {
             Error::new(error.state, format!("{} (column \"{}\")", error.message, column.name))
-        })
+        })?;
+        self.reject_stored_vector(&value)?;
+        Ok(value)
     }
 
     /// Binds an expression or `DEFAULT` that is stored in `column`.
@@ -178,7 +183,9 @@ impl Binder<'_> {
             return self.bind_default(column);
         }
         let value = self.bind_operand(syntax)?;
-        self.infer_parameter_type(syntax, &column.data_type);
+        if let (Operand::Unknown(_), Some(index)) = (&value, match_parameter(syntax)) {
+            self.parameter_uses.assignments.push((index, column.data_type.clone()));
+        }
         self.coerce_to_column(value, column)
     }
 
@@ -252,7 +259,7 @@ impl Binder<'_> {
         self.check_table_privilege(table, Privilege::Update)?;
         let mut scope = self.build_row_scope(table, alias, 0);
         scope.append(self.build_row_scope(table, "excluded", table.columns.len()))?;
-        self.enter_row_level(scope, "ON CONFLICT DO UPDATE", |binder| {
+        let bind_update = |binder: &mut Self| {
             let new_row = binder.bind_assignments(table, &update.assignments)?;
             let predicate =
                 update.selection.as_ref().map(|predicate| binder.bind_boolean(predicate));
@@ -260,6 +267,9 @@ impl Binder<'_> {
                 new_row: new_row.into_iter().map(fold_constants).try_collect()?,
                 predicate: predicate.transpose()?,
             })
+        };
+        self.enter_row_bounds([], |binder| {
+            binder.enter_row_level(scope, "ON CONFLICT DO UPDATE", bind_update)
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! They keep each value, but decide which grouping sets make an output NULL.
 
-use cutwise_expression::{ColumnId, Expr, Function, TextFunction, fold_constants};
+use cutwise_expression::{ColumnId, ElementTest, Expr, Function, TextFunction, fold_constants};
 use cutwise_types::{DataType, Value};
 use itertools::Itertools;
 
@@ -99,6 +99,13 @@ fn rewrite_call(function: Function, arguments: Vec<Expr>, data_type: &DataType) 
                 negate_condition(operand)
             }
         }
+        (Function::All(ElementTest::NotEqual), _) => {
+            let folded = fold_root(function, arguments, data_type);
+            match folded.as_call() {
+                Some((Not, [list_test])) => negate_condition(list_test),
+                _ => folded,
+            }
+        }
         (Function::Text(TextFunction::Append), _) => {
             let convert_to_text = |operand: Expr| match operand.get_type() {
                 DataType::Text | DataType::Varchar(_) | DataType::TimestampTz => operand,
@@ -134,6 +141,12 @@ fn negate_condition(condition: &Expr) -> Expr {
         },
         IsNull => Expr::predicate(IsNotNull, arguments.into()),
         IsNotNull => Expr::predicate(IsNull, arguments.into()),
+        Any(test) if let Some(opposite) = negate_element_test(test) => {
+            rewrite_call(All(opposite), arguments.into(), &DataType::Boolean)
+        }
+        All(test) if let Some(opposite) = negate_element_test(test) => {
+            rewrite_call(Any(opposite), arguments.into(), &DataType::Boolean)
+        }
         InList | Any(_) | All(_) | Pattern(_) => build_negated_form(condition.clone()),
         _ if is_truth_test => build_negated_form(condition.clone()),
         _ => match function.negate_comparison() {
@@ -141,6 +154,14 @@ fn negate_condition(condition: &Expr) -> Expr {
             None => build_not(condition.clone()),
         },
     }
+}
+
+fn negate_element_test(test: ElementTest) -> Option<ElementTest> {
+    use ElementTest::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual};
+    let opposite = test.to_function().negate_comparison()?;
+    [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual]
+        .into_iter()
+        .find(|other| other.to_function() == opposite)
 }
 
 /// Unlike [`fold_constants`], keeps repeated operands.

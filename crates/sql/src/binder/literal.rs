@@ -1,11 +1,25 @@
 //! Literals and parameters.
 
+use std::collections::HashSet;
+
 use cutwise_expression::{Expr, Operand};
 use cutwise_types::{DataType, Error, Interval, Result, SqlState, Value, parse_value};
 use sqlparser::ast;
+use sqlparser::tokenizer::Span;
 
 use super::expression::strip_parentheses;
 use super::{Binder, Parameters, reject_features};
+
+#[derive(Default)]
+pub struct ParameterUses {
+    /// The uses that were bound before their parameter had a type.
+    untyped_spans: HashSet<Span>,
+    /// The parameter's index and the column's type for each such use that the current row stores.
+    pub assignments: Vec<(usize, DataType)>,
+    /// The parameters whose array values were bound.
+    array_indexes: HashSet<usize>,
+    pub type_conflict: Option<Error>,
+}
 
 impl Binder<'_> {
     pub(super) fn bind_literal(&mut self, literal: &ast::Value) -> Result<Operand> {
@@ -19,9 +33,23 @@ impl Binder<'_> {
             }
             ast::Value::Boolean(value) => Expr::boolean(*value).into(),
             ast::Value::Null => Operand::Unknown(None),
-            ast::Value::Placeholder(name) => self.bind_parameter(name).ok_or_else(|| {
-                Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"))
-            })?,
+            ast::Value::Placeholder(name) => {
+                let operand = self.bind_parameter(name).ok_or_else(|| {
+                    Error::new(
+                        SqlState::UNDEFINED_PARAMETER,
+                        format!("there is no parameter {name}"),
+                    )
+                })?;
+                // Each use of an array can become a list with a node for each element.
+                if let Operand::Typed(Expr::Literal { value: Value::Array(elements), .. }) =
+                    &operand
+                    && let Some(index) = parse_parameter_index(name)
+                    && !self.parameter_uses.array_indexes.insert(index)
+                {
+                    self.factory.record_copy(elements.len())?;
+                }
+                operand
+            }
             _ => return Err(Error::unsupported(format_args!("the literal {literal}"))),
         })
     }
@@ -42,14 +70,44 @@ impl Binder<'_> {
         }
     }
 
-    /// If `syntax` is a parameter without a type, records that its context needs `data_type`.
-    pub(super) fn infer_parameter_type(&mut self, syntax: &ast::Expr, data_type: &DataType) {
-        self.infer_type_by_index(match_parameter(syntax), data_type);
+    /// Records whether `syntax`, if it is a parameter, had no type when it was bound to `operand`.
+    pub(super) fn record_parameter_use(&mut self, syntax: &ast::Expr, operand: &Operand) {
+        if let Some(span) = get_parameter_span(syntax) {
+            match operand {
+                Operand::Unknown(_) => self.parameter_uses.untyped_spans.insert(span),
+                Operand::Typed(_) => self.parameter_uses.untyped_spans.remove(&span),
+            };
+        }
     }
 
+    /// If `syntax` is a parameter that was bound without a type, records that its context needs
+    /// `data_type`. Only the first call for one use counts.
+    pub(super) fn infer_parameter_type(&mut self, syntax: &ast::Expr, data_type: &DataType) {
+        let span = get_parameter_span(syntax);
+        if span.is_some_and(|span| self.parameter_uses.untyped_spans.remove(&span)) {
+            self.infer_type_by_index(match_parameter(syntax), data_type);
+        }
+    }
+
+    /// `index` is that of a parameter that was bound without a type.
     pub(super) fn infer_type_by_index(&mut self, index: Option<usize>, data_type: &DataType) {
-        if let (Parameters::Types(types), Some(index)) = (&mut self.parameters, index) {
-            types[index].get_or_insert_with(|| data_type.strip_modifiers());
+        let (Parameters::Types(types), Some(index)) = (&mut self.parameters, index) else { return };
+        let data_type = data_type.strip_modifiers();
+        let known_type = types[index].get_or_insert_with(|| data_type.clone());
+        if !are_consistent_types(known_type, &data_type) {
+            let message = format!(
+                "inconsistent types deduced for parameter ${}: {known_type} versus {data_type}",
+                index + 1
+            );
+            let error = Error::new(SqlState::AMBIGUOUS_PARAMETER, message);
+            self.parameter_uses.type_conflict.get_or_insert(error);
+        }
+    }
+
+    /// As in PostgreSQL, a column gives its type to a parameter only after the whole row is bound.
+    pub(super) fn infer_assigned_parameter_types(&mut self) {
+        for (index, data_type) in std::mem::take(&mut self.parameter_uses.assignments) {
+            self.infer_type_by_index(Some(index), &data_type);
         }
     }
 
@@ -83,6 +141,23 @@ pub fn match_parameter(syntax: &ast::Expr) -> Option<usize> {
     let ast::Expr::Value(literal) = strip_parentheses(syntax) else { return None };
     let ast::Value::Placeholder(name) = &literal.value else { return None };
     parse_parameter_index(name)
+}
+
+fn get_parameter_span(syntax: &ast::Expr) -> Option<Span> {
+    let ast::Expr::Value(literal) = strip_parentheses(syntax) else { return None };
+    matches!(literal.value, ast::Value::Placeholder(_)).then_some(literal.span)
+}
+
+/// Whether an input that both types accept has the same value in both.
+fn are_consistent_types(left: &DataType, right: &DataType) -> bool {
+    match (left.get_element_type(), right.get_element_type()) {
+        (Some(left), Some(right)) => are_consistent_types(left, right),
+        _ => {
+            left == right
+                || left.is_text() && right.is_text()
+                || left.is_integer() && right.is_integer()
+        }
+    }
 }
 
 fn parse_parameter_index(name: &str) -> Option<usize> {

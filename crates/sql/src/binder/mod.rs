@@ -39,6 +39,7 @@ mod source_home;
 mod spelling;
 mod statement;
 mod subquery;
+mod subquery_keys;
 mod table;
 mod table_function;
 mod unsupported;
@@ -62,6 +63,7 @@ pub use catalog_type::{build_lookup, get_json_type};
 use cte::Cte;
 pub(crate) use definition::get_public_name;
 use grouping::KeyDependency;
+pub(crate) use index_vector::LowerBounds;
 use scope::Level;
 pub use table::{HOME_COLUMN_NAME, create_home_column};
 use view_barrier::{ViewBarrier, bind_with_barriers};
@@ -98,6 +100,7 @@ pub fn describe(
             description.columns = bound.get_columns();
         }
     }
+    binder.parameter_uses.type_conflict.map_or(Ok(()), Err)?;
     let Parameters::Types(types) = binder.parameters else { unreachable!() };
     let parameter_types = types.into_iter().map(|data_type| data_type.unwrap_or(DataType::Text));
     Ok(Description { parameter_types: parameter_types.collect(), ..description })
@@ -112,6 +115,7 @@ enum Parameters<'a> {
 struct Binder<'a> {
     context: &'a dyn BindContext,
     parameters: Parameters<'a>,
+    parameter_uses: literal::ParameterUses,
     resolver: Resolver,
     factory: PlanFactory,
     /// The enclosing queries, innermost last.
@@ -132,8 +136,6 @@ struct Binder<'a> {
     visible_column_counts: BTreeMap<String, usize>,
     /// A view reads its relations with the privileges of the administrator who created it.
     is_in_view: bool,
-    /// The columns whose first subscript is 0, if they are arrays.
-    vector_columns: crate::predicate::ColumnSet,
     /// Whether the text that is being bound is stored, and so has no parameters.
     is_in_definition: bool,
     reads_temporary_table: bool,
@@ -150,6 +152,7 @@ impl<'a> Binder<'a> {
         Self {
             context,
             parameters,
+            parameter_uses: Default::default(),
             resolver: Resolver::new(context.get_time_zone()),
             factory: PlanFactory::default(),
             levels: Vec::new(),
@@ -162,7 +165,6 @@ impl<'a> Binder<'a> {
             column_counts: BTreeMap::new(),
             visible_column_counts: BTreeMap::new(),
             is_in_view: false,
-            vector_columns: Default::default(),
             is_in_definition: false,
             reads_temporary_table: false,
             is_in_factor_model: false,

@@ -277,6 +277,7 @@ impl Binder<'_> {
             }
             targets.into_iter().zip(values).for_each(|(index, value)| row[index] = value);
         }
+        self.infer_assigned_parameter_types();
         Ok(row)
     }
 
@@ -295,8 +296,10 @@ impl Binder<'_> {
         scope.columns.extend(joined_columns.iter().zip(list_joined_ids()).map(|(column, id)| {
             ScopeColumn { expr: Expr::column(id, column.expr.get_type().clone()), ..column.clone() }
         }));
-        let items =
-            self.enter_row_level(scope, "RETURNING", |binder| binder.bind_select_list(list))?;
+        let sources = list_joined_ids().zip(joined_columns.iter().map(|column| &column.expr));
+        let items = self.enter_row_bounds(sources, |binder| {
+            binder.enter_row_level(scope, "RETURNING", |binder| binder.bind_select_list(list))
+        })?;
         let read_ids: ColumnSet = items.iter().flat_map(|item| item.expr.get_columns()).collect();
         let columns = list_joined_ids().zip(std::mem::take(joined_columns));
         let (old_ids, columns): (Vec<_>, _) =

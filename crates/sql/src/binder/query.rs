@@ -242,6 +242,14 @@ impl Binder<'_> {
             return Ok(query.plan);
         }
         let exprs = fields.iter().zip(types).enumerate().map(|(index, (field, data_type))| {
+            if query.is_untyped[index]
+                && let Plan::Project { columns, .. } = &query.plan
+                && columns[index].1.is_constant()
+                && let Some(name) = self.parse_name_literal(&columns[index].1, data_type)?
+            {
+                self.infer_type_by_index(query.parameter_indexes[index], data_type);
+                return Ok(name);
+            }
             let column = self.resolve_query_column(&query, index, field, data_type);
             self.resolver.coerce(column, data_type, Coercion::Implicit)
         });

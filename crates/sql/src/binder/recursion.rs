@@ -93,6 +93,7 @@ impl Binder<'_> {
             let base = binder.bind_query_body(left, Ordering::default())?;
             let id = binder.factory.allocate_relation();
             let fields = binder.factory.copy_fields(&base.plan.get_fields());
+            binder.track_recursive_vectors(&base.plan, &fields);
             let column_names = rename_columns(base.names.clone(), &syntax.alias)?;
             let outer_tables = binder.list_unread_working_tables();
             let bind_step = |binder: &mut Self, plan| -> Result<BoundQuery> {
@@ -126,6 +127,7 @@ impl Binder<'_> {
             let names = base.names.clone();
             let (base, step) =
                 (binder.coerce_query(base, &types)?, binder.coerce_query(step, &types)?);
+            binder.check_recursive_vectors(&step, &fields)?;
             let mut recursive = Recursive { id, fields, base, step, is_distinct };
             if !needs_ranked_rows(&recursive) {
                 return Ok(BoundQuery::new(Plan::Recursive(Box::new(recursive)), names));
@@ -133,6 +135,7 @@ impl Binder<'_> {
             // An operator gets the order of its input when it is bound.
             binder.factory.record_copy(REBINDING_NODE_COUNT)?;
             let working_table = binder.factory.rank_base_rows(&mut recursive);
+            binder.track_recursive_vectors(&recursive.base, &working_table.get_fields());
             let step = bind_step(binder, working_table)?;
             recursive.step = binder.coerce_query(step, &types)?;
             Ok(BoundQuery::new(binder.factory.rank_step_rows(recursive), names))

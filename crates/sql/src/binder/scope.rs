@@ -12,6 +12,7 @@ use sqlparser::ast;
 use super::Binder;
 use super::naming::{check_database_name, is_schema_name};
 use super::subquery::Subquery;
+use super::subquery_keys::SubqueryKey;
 use super::unsupported::create_column_error;
 use crate::parser::fold_identifier;
 use crate::predicate::{ColumnSet, references_any};
@@ -193,6 +194,8 @@ pub struct Level {
     pub set_call_count: usize,
     /// With several grouping sets: the bound operands of the expressions that are being bound.
     pub written_operands: Option<Vec<Expr>>,
+    /// With `GROUP BY`: the select items and keys that contain a subquery.
+    pub subquery_keys: Option<Vec<SubqueryKey>>,
     /// How many names were resolved in `scope`.
     reference_count: Cell<usize>,
 }

@@ -117,6 +117,9 @@ impl Binder<'_> {
         let working_table = self.find_read_working_table(&working_tables, self.levels.len());
         self.enter_level(scope, Clause::Output, |binder| {
             binder.get_level().named_windows.clone_from(&select.named_window);
+            let has_group_by = matches!(&select.group_by,
+                ast::GroupByExpr::Expressions(elements, _) if !elements.is_empty());
+            binder.get_level().subquery_keys = has_group_by.then(Vec::new);
             let (mut plan, grouping, mut output) =
                 binder.bind_clauses(plan, select, ordering.keys)?;
             binder.check_named_windows(&select.named_window)?;
@@ -240,7 +243,7 @@ impl Binder<'_> {
             syntax: (self.get_level().subqueries.len() > subquery_count).then_some(expr),
             is_untyped: matches!(operand, Operand::Unknown(_)),
             parameter_index: match_parameter(expr),
-            expr: operand.into_expr(),
+            expr: self.match_subquery_key(operand.into_expr(), subquery_count, true)?,
         })
     }
 
@@ -268,7 +271,7 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         match find_output_item(syntax, items, clause)? {
             Some(index) => Ok(items[index].expr.clone()),
-            None => self.bind_expr(syntax),
+            None => self.bind_key(syntax),
         }
     }
 

@@ -76,6 +76,7 @@ impl Binder<'_> {
         let (mut left, mut right) =
             (self.coerce_query(left, &types)?, self.coerce_query(right, &types)?);
         if *operator != SetOperator::Union && !self.is_in_factor_model {
+            self.track_vectors(&left);
             let confirm_fence = || self.context.confirm_fence(self.is_in_view);
             left = self.factory.fence_set_operand(left, &confirm_fence)?;
             right = self.factory.fence_set_operand(right, &confirm_fence)?;

@@ -15,6 +15,7 @@ use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
 use super::comparison::list_row_elements;
+use super::expression::strip_parentheses;
 use super::function::Call;
 use super::key_rewrites::build_negated_form;
 use super::naming::derive_column_name;
@@ -89,7 +90,10 @@ impl Binder<'_> {
         let mut expr = bind(self)?;
         let stack = self.get_level().written_operands.get_or_insert_default();
         let operands = stack.drain(first_index..).collect();
-        mark_added_calls(&mut expr, &operands, get_spelling(syntax).as_deref(), false);
+        match convert_to_null_test(syntax, &operands) {
+            Some(test) => expr = test,
+            None => mark_added_calls(&mut expr, &operands, get_spelling(syntax).as_deref(), false),
+        }
         if let ast::Expr::IsNotTrue(_) | ast::Expr::IsNotFalse(_) | ast::Expr::IsNotUnknown(_) =
             syntax
             && let Some((_, negation)) = split_marker(&expr)
@@ -108,6 +112,20 @@ impl Binder<'_> {
         stack.push(expr.clone());
         Ok(expr)
     }
+}
+
+/// PostgreSQL's parser reads `x IS DISTINCT FROM NULL` as `x IS NOT NULL`.
+fn convert_to_null_test(syntax: &ast::Expr, operands: &HashSet<Expr>) -> Option<Expr> {
+    let (test, sides) = match syntax {
+        ast::Expr::IsDistinctFrom(left, right) => (Function::IsNotNull, [left, right]),
+        ast::Expr::IsNotDistinctFrom(left, right) => (Function::IsNull, [left, right]),
+        _ => return None,
+    };
+    let has_null = sides.into_iter().any(|side| {
+        matches!(strip_parentheses(side), ast::Expr::Value(literal) if literal.value == ast::Value::Null)
+    });
+    (has_null && operands.len() == 1)
+        .then(|| Expr::predicate(test, operands.iter().cloned().collect()))
 }
 
 /// Whether `syntax`, which binds to a literal, is a call such as `now()` or `current_date`.

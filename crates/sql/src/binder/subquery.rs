@@ -37,6 +37,10 @@ impl Subquery {
         self.get_output_fields().iter().map(|field| field.id).collect()
     }
 
+    pub fn defines_any(&self, columns: &ColumnSet) -> bool {
+        !self.get_output_columns().is_disjoint(columns)
+    }
+
     fn list_read_columns(&self) -> ColumnSet {
         let mut columns = list_outer_columns(&self.plan);
         columns.extend(self.conditions.iter().flat_map(Expr::get_columns));

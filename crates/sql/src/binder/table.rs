@@ -151,7 +151,7 @@ impl Binder<'_> {
             CatalogRelation::View(text, environment) => {
                 let query = self.bind_view(&text, environment)?;
                 if is_system && name == "pg_index" {
-                    self.vector_columns.extend(query.plan.get_column_ids());
+                    self.declare_vectors(&query.plan);
                 }
                 Relation::new(query.plan, Some(&name), query.names)
             }

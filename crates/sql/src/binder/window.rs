@@ -11,6 +11,7 @@ use sqlparser::ast::{self, WindowFrameBound};
 use super::aggregate::is_aggregate;
 use super::function::Call;
 use super::literal::build_integer;
+use super::query::build_sort_key;
 use super::scope::Clause;
 use super::unsupported::classify_function_error;
 use super::{Binder, reject_features};
@@ -177,9 +178,11 @@ impl Binder<'_> {
     }
 
     fn bind_window(&mut self, syntax: &ast::WindowSpec) -> Result<BoundWindow> {
-        let partition_by = syntax.partition_by.iter().map(|key| self.bind_expr(key));
+        let partition_by = syntax.partition_by.iter().map(|key| self.bind_key(key));
         let partition_by = partition_by.collect::<Result<_>>()?;
-        let mut order_by = self.bind_sort_keys(&syntax.order_by)?;
+        let order_by = syntax.order_by.iter();
+        let order_by = order_by.map(|key| build_sort_key(self.bind_key(&key.expr)?, &key.options));
+        let mut order_by = order_by.collect::<Result<Vec<_>>>()?;
         let frame = syntax.window_frame.clone().unwrap_or_default();
         let end_bound = frame.end_bound.unwrap_or(WindowFrameBound::CurrentRow);
         check_bound_order(&frame.start_bound, &end_bound)?;

@@ -21,6 +21,7 @@ mod null_rejection;
 mod prune_columns;
 mod prune_homes;
 mod push_filters;
+mod relation_homes;
 mod simplify;
 
 use cutwise_algebra::Plan;
@@ -56,6 +57,7 @@ pub fn normalize_plan(
         if pass_index == 1 {
             plan = null_rejection::propagate_null_rejection(plan);
             plan = node_lists::filter_joined_homes(plan, context);
+            plan = relation_homes::filter_relation_homes(plan, factory, context);
             plan = disjunctive_joins::expand_disjunctive_joins(factory, plan)?;
             plan = bounds::derive_bounds(plan)
                 .rewrite_bottom_up(&mut calendar_joins::derive_calendar_key)

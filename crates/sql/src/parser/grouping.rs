@@ -111,6 +111,53 @@ pub fn regroup_tokens(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     output
 }
 
+/// sqlparser reads a parenthesis at the start of an element of `ROLLUP`, `CUBE` or `GROUPING SETS` as
+/// that of a list. An element such as `(a + 1) * 2` or `(SELECT a)` becomes a list of one key.
+pub fn parenthesize_grouping_keys(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::{BY, CUBE, GROUPING, ROLLUP, SELECT, SETS, WITH};
+    if !tokens.iter().any(|token| matches!(get_keyword(token), CUBE | ROLLUP | SETS)) {
+        return tokens;
+    }
+    let mut output: Vec<TokenWithSpan> = Vec::new();
+    // For each open parenthesis of such a construct, the index of its current element.
+    let mut element_indexes: Vec<Option<usize>> = Vec::new();
+    for token in tokens {
+        if matches!(token.token, Token::Comma | Token::RParen)
+            && let Some(Some(start_index)) = element_indexes.last_mut()
+        {
+            if let [first, inner @ .., _] = &output[*start_index..]
+                && *first == Token::LParen
+                && (matches!(inner.first().map(get_keyword), Some(SELECT | WITH))
+                    || has_unmatched_closing_parenthesis(inner))
+            {
+                parenthesize_tail(&mut output, *start_index);
+            }
+            *start_index = output.len() + 1;
+        }
+        if token == Token::LParen {
+            let starts_elements = matches!(&output[..], [.., previous, last]
+            if match get_keyword(last) {
+                SETS => get_keyword(previous) == GROUPING,
+                CUBE | ROLLUP => get_keyword(previous) == BY || *previous == Token::Comma,
+                _ => false,
+            });
+            element_indexes.push(starts_elements.then_some(output.len() + 1));
+        } else if token == Token::RParen {
+            element_indexes.pop();
+        }
+        output.push(token);
+    }
+    output
+}
+
+fn has_unmatched_closing_parenthesis(tokens: &[TokenWithSpan]) -> bool {
+    let mut depth = 0;
+    tokens.iter().any(|token| {
+        depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+        depth < 0
+    })
+}
+
 fn get_keyword_before(tokens: &[TokenWithSpan], index: usize, distance: usize) -> Keyword {
     index.checked_sub(distance).map_or(Keyword::NoKeyword, |index| get_keyword(&tokens[index]))
 }

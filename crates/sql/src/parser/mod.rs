@@ -252,6 +252,7 @@ fn parse_text<T>(
     let depth = limits::check_tree_depth(&tokens)?;
     let tokens = insert_source::mark_omitted_columns(tokens::expand_table_queries(tokens));
     let tokens = subquery_marker::mark_subqueries(grouping::regroup_tokens(tokens));
+    let tokens = grouping::parenthesize_grouping_keys(tokens);
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH);
     let mut parser = parser.with_tokens_with_locations(tokens);
     let result = tree::run_with_stack(depth, || parse(&mut parser, depth));

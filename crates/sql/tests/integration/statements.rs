@@ -86,10 +86,46 @@ fn parameter_types_are_inferred_from_their_context() {
         ("INSERT INTO readings (day, meter) VALUES ($1, $2)", "date, integer"),
         ("INSERT INTO readings SELECT id, $1 FROM meters", "date"),
         ("UPDATE meters SET factor = $1 WHERE cutwise_node = $2", "double precision, text"),
+        ("INSERT INTO readings (day) VALUES ($1), ($1::timestamp)", "date"),
+        ("INSERT INTO readings (meter, day) SELECT 1, $1 FROM readings WHERE day < $1", "date"),
+        ("SELECT $1 BETWEEN id AND factor FROM meters", "integer"),
+        ("UPDATE meters SET id = $1, feeder = $1::bigint", "bigint"),
+        ("UPDATE meters SET factor = $1 WHERE id = $1", "integer"),
         ("SELECT * FROM marginals($1, $2, $3)", "text, text[], text"),
     ] {
         let description = describe(&parse(sql).unwrap()[0], &catalog, &[]).unwrap();
         assert_eq!(description.parameter_types.iter().join(", "), expected, "{sql}");
+    }
+}
+
+#[test]
+fn parameter_with_inconsistent_types_is_refused() {
+    for sql in [
+        "INSERT INTO notes (id, body) VALUES ($1, $1)",
+        "INSERT INTO notes (id, body) VALUES ($1, $1::text)",
+        "INSERT INTO notes (id, body) VALUES (1, 'a'), (($1), $1 || 'b')",
+        "INSERT INTO notes (id, body) SELECT $1, $1",
+        "UPDATE notes SET id = $1, body = greatest(body, $1)",
+        "UPDATE notes SET (id, body) = ($1, $1)",
+        "SELECT $1 IN (id, factor) FROM meters",
+        "SELECT ($1, $1) = (id, factor) FROM meters",
+    ] {
+        let error = describe(&parse(sql).unwrap()[0], &Catalog::new(), &[]).err();
+        assert_eq!(error.map(|error| error.state), Some(SqlState::AMBIGUOUS_PARAMETER), "{sql}");
+    }
+}
+
+#[test]
+fn repeated_array_parameter_counts_against_the_node_limit() {
+    use cutwise_types::{DataType, Value};
+    let parameters = [cutwise_sql::Parameter {
+        value: Value::Array((0..100_000).map(Value::Integer).collect()),
+        data_type: DataType::Integer.to_array(),
+    }];
+    for (use_count, expected) in [(3, None), (15, Some(SqlState::LIMIT_EXCEEDED))] {
+        let sql = format!("SELECT {}", vec!["cardinality($1)"; use_count].join(", "));
+        let result = cutwise_sql::bind(&parse(&sql).unwrap()[0], &Catalog::new(), &parameters);
+        assert_eq!(result.err().map(|error| error.state), expected);
     }
 }
 
