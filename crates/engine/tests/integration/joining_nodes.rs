@@ -102,8 +102,7 @@ async fn a_join_waits_for_a_cut_off_node_that_is_still_joining() {
     check_script(&cluster, "7: INSERT INTO events VALUES ('b') => 57P03 s006").await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn returned_lost_nodes_do_not_answer_without_a_node_that_joined_meanwhile() {
+async fn restart_lost_nodes_cut_off_after_a_join() -> TestCluster {
     let cluster = start_ring_with_branch().await;
     (6..8).for_each(|index| cluster.crash_node(NodeId(index)));
     sleep(10 * SECOND).await;
@@ -117,6 +116,19 @@ async fn returned_lost_nodes_do_not_answer_without_a_node_that_joined_meanwhile(
         cluster.start_node(NodeId(index)).await.unwrap();
     }
     sleep(10 * SECOND).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "actual: [a]")]
+async fn known_bug_join_with_the_node_list_omits_a_node_that_joined_meanwhile() {
+    let script = "7: SELECT id FROM events JOIN cutwise.nodes ON node = cutwise_node WHERE node >= 's007' => 57P03";
+    check_script(&restart_lost_nodes_cut_off_after_a_join().await, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn returned_lost_nodes_do_not_answer_without_a_node_that_joined_meanwhile() {
+    let cluster = restart_lost_nodes_cut_off_after_a_join().await;
     let script = "
         7: SELECT id FROM events WHERE cutwise_node >= 's007' => 57P03 list of nodes
         7: SELECT id FROM events WHERE cutwise_node = 's007' OR cutwise_node > 's007' => 57P03 list of nodes

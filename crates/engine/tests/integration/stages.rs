@@ -212,3 +212,10 @@ async fn explain_analyze_shows_estimated_and_actual_rows_and_a_valid_bound() {
         .map(|prefix| find_suffix(prefix).split(' ').next().unwrap().parse::<f64>().unwrap());
     assert!(bound == 4.0 && bound <= measured, "{lines:#?}");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "53200 out of query memory")]
+async fn known_bug_rows_before_a_large_offset_do_not_spill() {
+    let script = "0: SELECT meter FROM readings ORDER BY meter, hour, energy OFFSET 400399 LIMIT 1 => [3999]";
+    check_script(&start_cluster().await, script).await;
+}
