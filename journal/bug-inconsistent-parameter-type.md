@@ -7,3 +7,4 @@ Found by the independent clients tester, a model.
 - **Fix:** a row is bound before its columns give types, and inconsistent types get `42P08`, as in PostgreSQL.
 - **Test:** `parameter_with_inconsistent_types_is_refused`. The tester's script failed without the fix.
 - **Cost:** such a statement needs casts or two parameters.
+- **Regression (open, no test):** `$1 IN (SELECT i FROM t WHERE n = $1)` with two types gets `42P08`, where PostgreSQL answers.
