@@ -222,7 +222,6 @@ async fn fallible_filter_prunes_an_inner_view_for_a_restricted_role() {
         "SELECT node FROM base WHERE 10 / length(node) > 0",
         "SELECT node, rank() OVER (PARTITION BY node) FROM base",
         "SELECT cutwise_node AS node FROM readings a JOIN readings b USING (cutwise_node)",
-        "SELECT cutwise_node AS node FROM readings a LEFT JOIN readings b USING (cutwise_node)",
     ] {
         check_pruning_with_setup(
             &format!(

@@ -89,6 +89,10 @@ impl HomeFilter<'_> {
                         transferred.push(predicate);
                     }
                 }
+                // Any other join would output further rows for the left rows that lose their match.
+                if !matches!(join.kind, JoinKind::Inner | JoinKind::Semi) {
+                    transferred.clear();
+                }
                 let predicates = predicates.into_iter().chain(transferred).unique().collect_vec();
                 join.left = self.filter_scans(std::mem::take(&mut join.left), predicates.clone());
                 join.right = self.filter_scans(std::mem::take(&mut join.right), predicates);
