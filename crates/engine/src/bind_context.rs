@@ -47,8 +47,8 @@ pub struct SessionContext {
     pub empty_scans: Arc<Mutex<BTreeMap<TableId, NodeSet>>>,
     /// Whether the binder has read a system table that lists definitions, roles or privileges.
     pub lists_catalog: Arc<AtomicBool>,
-    pub omits_optional_fences: bool,
-    pub has_optional_fence: Arc<AtomicBool>,
+    pub omits_optional_barriers: bool,
+    pub has_optional_barrier: Arc<AtomicBool>,
     /// What the binder has asked of `activity`.
     pub requested_activity: Arc<Mutex<ActivityFilter>>,
     pub activity: Option<Arc<ActivityReport>>,
@@ -75,8 +75,8 @@ impl SessionContext {
             node_selection: Arc::default(),
             empty_scans: Arc::default(),
             lists_catalog: Arc::default(),
-            omits_optional_fences: false,
-            has_optional_fence: Arc::default(),
+            omits_optional_barriers: false,
+            has_optional_barrier: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
             process_id: 0,
@@ -105,13 +105,13 @@ impl SessionContext {
 }
 
 impl BindContext for SessionContext {
-    fn confirm_fence(&self, is_in_view: bool) -> bool {
+    fn confirm_barrier(&self, is_in_view: bool) -> bool {
         // The query log would show the error of a row that the view omits.
         if is_in_view && !self.is_administrator {
             return true;
         }
-        self.has_optional_fence.store(true, Ordering::Relaxed);
-        !self.omits_optional_fences
+        self.has_optional_barrier.store(true, Ordering::Relaxed);
+        !self.omits_optional_barriers
     }
 
     fn get_relation(&self, schema: Option<&str>, name: &str) -> Result<Option<CatalogRelation>> {

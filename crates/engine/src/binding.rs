@@ -75,7 +75,7 @@ impl Session {
             let resolved_names = context.resolved_names.clone();
             let (empty_scans, lists_catalog) =
                 (context.empty_scans.clone(), context.lists_catalog.clone());
-            self.has_optional_fence = context.has_optional_fence.clone();
+            self.has_optional_barrier = context.has_optional_barrier.clone();
             self.node_selection = context.node_selection.clone();
             self.requested_activity = context.requested_activity.clone();
             let (bind, command, is_short) =
@@ -149,8 +149,8 @@ impl Session {
             )),
             empty_scans: Arc::default(),
             lists_catalog: Arc::default(),
-            omits_optional_fences: self.omits_optional_fences,
-            has_optional_fence: Arc::default(),
+            omits_optional_barriers: self.omits_optional_barriers,
+            has_optional_barrier: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
             process_id: self.entry.process_id,

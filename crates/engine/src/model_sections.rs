@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::Node;
 
 /// Work that is repeated for each model whose rows have changed.
-struct Upkeep {
+struct MaintenanceTask {
     interval: Duration,
     /// Replaces `interval` while a model keeps changing.
     busy_interval: Duration,
@@ -23,7 +23,7 @@ struct Upkeep {
     refresh: fn(&SectionStore, ModelFragment<'_>, &Node) -> Result<()>,
 }
 
-const FILE_UPKEEP: Upkeep = Upkeep {
+const FILE_MAINTENANCE: MaintenanceTask = MaintenanceTask {
     interval: Duration::from_secs(10),
     busy_interval: Duration::from_secs(10),
     pause_factor: 10,
@@ -32,7 +32,7 @@ const FILE_UPKEEP: Upkeep = Upkeep {
             .refresh_file(fragment, || node.store.get_local_snapshot(fragment.home, fragment.table))
     },
 };
-const SUMMARY_UPKEEP: Upkeep = Upkeep {
+const SUMMARY_MAINTENANCE: MaintenanceTask = MaintenanceTask {
     interval: Duration::from_secs(1),
     busy_interval: Duration::from_millis(200),
     pause_factor: 2,
@@ -42,7 +42,7 @@ const SUMMARY_UPKEEP: Upkeep = Upkeep {
 pub async fn maintain_model_sections(node: Node, cache: Arc<InferenceCache>) {
     let remove_files = async {
         loop {
-            sleep(FILE_UPKEEP.interval).await;
+            sleep(FILE_MAINTENANCE.interval).await;
             if let Err(error) = remove_unused_files(&node, &cache).await {
                 tracing::warn!(%error, "cannot remove the section files of a model");
             }
@@ -50,15 +50,15 @@ pub async fn maintain_model_sections(node: Node, cache: Arc<InferenceCache>) {
     };
     tokio::join!(
         remove_files,
-        run_upkeep(FILE_UPKEEP, &node, &cache),
-        run_upkeep(SUMMARY_UPKEEP, &node, &cache)
+        run_maintenance(FILE_MAINTENANCE, &node, &cache),
+        run_maintenance(SUMMARY_MAINTENANCE, &node, &cache)
     );
 }
 
-async fn run_upkeep(upkeep: Upkeep, node: &Node, cache: &Arc<InferenceCache>) {
+async fn run_maintenance(task: MaintenanceTask, node: &Node, cache: &Arc<InferenceCache>) {
     let (mut next_run_times, mut refreshed_versions) = (BTreeMap::new(), BTreeMap::new());
     loop {
-        sleep(if next_run_times.is_empty() { upkeep.interval } else { upkeep.busy_interval }).await;
+        sleep(if next_run_times.is_empty() { task.interval } else { task.busy_interval }).await;
         let (own_id, catalog) = (node.get_id(), node.catalog.get_snapshot());
         next_run_times.retain(|_, time| *time > Instant::now());
         refreshed_versions.retain(|&(_, table), _| catalog.get_table_by_id(table).is_some());
@@ -78,7 +78,7 @@ async fn run_upkeep(upkeep: Upkeep, node: &Node, cache: &Arc<InferenceCache>) {
                 let refresh_model = move || {
                     let snapshot = &snapshot;
                     let fragment = ModelFragment { home, table, column_indexes, snapshot };
-                    (upkeep.refresh)(&cache.sections, fragment, &node)
+                    (task.refresh)(&cache.sections, fragment, &node)
                 };
                 match run_compute(refresh_model).await {
                     Ok(()) => _ = refreshed_versions.insert((home, table), version),
@@ -86,7 +86,7 @@ async fn run_upkeep(upkeep: Upkeep, node: &Node, cache: &Arc<InferenceCache>) {
                         tracing::debug!(table = schema.name, %error, "cannot summarize a model");
                     }
                 }
-                let pause = upkeep.pause_factor * start_time.elapsed();
+                let pause = task.pause_factor * start_time.elapsed();
                 next_run_times.insert((home, table), Instant::now() + pause);
             }
         }

@@ -13,6 +13,7 @@ use cutwise_operators::{NodeResources, SpillDirectory};
 use cutwise_storage::{Disk, Store};
 use cutwise_transport::{ClusterId, ClusterIdentity, Connector, Mesh, MeshConfig};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
+use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
@@ -132,7 +133,16 @@ pub struct Node {
 
 impl Node {
     /// Loads the node's state from `disk`. Does not wait for other nodes.
-    pub async fn start(
+    pub fn start(
+        config: NodeConfig,
+        connector: Arc<dyn Connector>,
+        disk: Arc<dyn Disk>,
+        shutdown: CancellationToken,
+    ) -> BoxFuture<'static, Result<Self>> {
+        Box::pin(Self::start_components(config, connector, disk, shutdown))
+    }
+
+    async fn start_components(
         config: NodeConfig,
         connector: Arc<dyn Connector>,
         disk: Arc<dyn Disk>,

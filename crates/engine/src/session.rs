@@ -9,6 +9,7 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::{Parameter, Statement};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TimeZone};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -75,11 +76,12 @@ pub struct Session {
     pub(crate) excluded_homes: NodeSet,
     /// Set if the statement failed before any effect, because a definition changed since its binding.
     pub(crate) is_binding_outdated: bool,
-    /// A fence keeps filters and aggregates out of a join, so a statement first runs without any.
-    pub(crate) omits_optional_fences: bool,
-    /// The savepoint that a routed transaction's home creates before a run without fences.
-    pub(crate) unfenced_savepoint_id: Option<u64>,
-    pub(crate) has_optional_fence: Arc<AtomicBool>,
+    /// An optimization barrier keeps filters and aggregates out of a join, so a statement first runs
+    /// without any.
+    pub(crate) omits_optional_barriers: bool,
+    /// The savepoint that a routed transaction's home creates before a run without barriers.
+    pub(crate) barrier_free_savepoint_id: Option<u64>,
+    pub(crate) has_optional_barrier: Arc<AtomicBool>,
     /// Set in a session that runs the writes of another node's client.
     pub(crate) routed_binding: Option<Binding>,
     /// Whether the current statement is the only write of an implicit transaction.
@@ -121,9 +123,9 @@ impl Session {
             node_selection: Arc::default(),
             excluded_homes: NodeSet::new(),
             is_binding_outdated: false,
-            omits_optional_fences: false,
-            unfenced_savepoint_id: None,
-            has_optional_fence: Arc::default(),
+            omits_optional_barriers: false,
+            barrier_free_savepoint_id: None,
+            has_optional_barrier: Arc::default(),
             routed_binding: None,
             is_whole_transaction: false,
             inlined_row_memory: Arc::default(),
@@ -137,11 +139,13 @@ impl Session {
     }
 
     /// Runs the statements in `text` as one simple query, and returns the last one's result.
-    pub async fn run_sql(&mut self, text: &str) -> Result<StatementResult> {
-        self.discard_cancellation();
-        let result = self.run_request(text).await;
-        self.record_idle_state();
-        result
+    pub fn run_sql<'a>(&'a mut self, text: &'a str) -> BoxFuture<'a, Result<StatementResult>> {
+        Box::pin(async move {
+            self.discard_cancellation();
+            let result = self.run_request(text).await;
+            self.record_idle_state();
+            result
+        })
     }
 
     async fn run_request(&mut self, text: &str) -> Result<StatementResult> {
@@ -181,7 +185,18 @@ impl Session {
     }
 
     /// Like [`Self::execute_command`], but the caller fails the transaction when it reports an error.
-    pub async fn try_command(
+    ///
+    /// The future is boxed, because an `async fn` is compiled again in each crate that awaits it.
+    pub fn try_command<'a>(
+        &'a mut self,
+        command: &'a Command,
+        parameters: &'a [Parameter],
+        is_last: bool,
+    ) -> BoxFuture<'a, Result<Outcome>> {
+        Box::pin(self.run_command_attempts(command, parameters, is_last))
+    }
+
+    async fn run_command_attempts(
         &mut self,
         command: &Command,
         parameters: &[Parameter],
@@ -334,8 +349,8 @@ impl Session {
         let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
         // Only a whole transaction writes rows before it has evaluated all of them.
         let mut earlier_writes = self.is_whole_transaction.then(|| self.transaction.writes.clone());
-        let mut needs_fences = false;
-        (self.omits_optional_fences, self.unfenced_savepoint_id) = (false, None);
+        let mut needs_barriers = false;
+        (self.omits_optional_barriers, self.barrier_free_savepoint_id) = (false, None);
         loop {
             let statement = self.bind_command(command, parameters).await;
             if let Err(error) = self.node_selection.check_any_node_readable(&self.bound_catalog) {
@@ -348,16 +363,16 @@ impl Session {
                 continue;
             }
             let statement = statement?;
-            if !needs_fences
-                && !self.omits_optional_fences
-                && self.has_optional_fence.load(Ordering::Relaxed)
+            if !needs_barriers
+                && !self.omits_optional_barriers
+                && self.has_optional_barrier.load(Ordering::Relaxed)
             {
-                self.omits_optional_fences = true;
+                self.omits_optional_barriers = true;
                 // A whole transaction starts again in a new remote session.
                 if !self.is_whole_transaction {
                     earlier_writes = Some(self.transaction.writes.clone());
                     self.latest_savepoint_id += 1;
-                    self.unfenced_savepoint_id = Some(self.latest_savepoint_id);
+                    self.barrier_free_savepoint_id = Some(self.latest_savepoint_id);
                 }
                 continue;
             }
@@ -374,8 +389,8 @@ impl Session {
             self.is_binding_outdated |=
                 outcome.as_ref().is_err_and(cutwise_expression::select_portable_functions)
                     && self.transaction.routed.is_none();
-            if self.omits_optional_fences && outcome.as_ref().is_err_and(can_depend_on_row) {
-                (self.omits_optional_fences, needs_fences) = (false, true);
+            if self.omits_optional_barriers && outcome.as_ref().is_err_and(can_depend_on_row) {
+                (self.omits_optional_barriers, needs_barriers) = (false, true);
                 self.is_binding_outdated = true;
             }
             let may_have_committed =
@@ -401,7 +416,8 @@ impl Session {
         (transaction.bulk_loads)
             .retain(|id, _| writes.tables.get(id).is_some_and(|table| table.is_spilled));
         transaction.writes = writes;
-        if let Some((routed, id)) = transaction.routed.as_mut().zip(self.unfenced_savepoint_id) {
+        if let Some((routed, id)) = transaction.routed.as_mut().zip(self.barrier_free_savepoint_id)
+        {
             routed.record_rollback(id);
         }
     }

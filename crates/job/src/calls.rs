@@ -35,7 +35,7 @@ impl JobNode {
     }
 
     /// Returns the first value with which one of `nodes` replies to `request`.
-    pub async fn ask_nodes<T: DeserializeOwned>(
+    pub async fn fetch_from_nodes<T: DeserializeOwned>(
         &self,
         nodes: &[NodeId],
         request: impl Request,
@@ -50,8 +50,11 @@ impl JobNode {
         None
     }
 
-    pub async fn ask_neighbours<T: DeserializeOwned>(&self, request: impl Request) -> Option<T> {
-        self.ask_nodes(self.mesh.get_topology().get_neighbours(self.id), request).await
+    pub async fn fetch_from_neighbours<T: DeserializeOwned>(
+        &self,
+        request: impl Request,
+    ) -> Option<T> {
+        self.fetch_from_nodes(self.mesh.get_topology().get_neighbours(self.id), request).await
     }
 
     /// Sends `request` once, without waiting for a reply.

@@ -172,7 +172,7 @@ impl ProgramCache {
     }
 
     /// Call this when a rank and its neighbours lack a dictionary, and so probably the others too.
-    pub(crate) fn forget_shapes(&self) {
+    pub(crate) fn clear_shapes(&self) {
         self.shapes.lock().clear();
     }
 }

@@ -348,7 +348,8 @@ async fn run_program(
         None => None,
     };
     let payload = channel.broadcast_bytes(&rank.control_tree, payload).await?;
-    let fetch_dictionary = |digest| rank.node.ask_neighbours(JobRequest::FetchDictionary(digest));
+    let fetch_dictionary =
+        |digest| rank.node.fetch_from_neighbours(JobRequest::FetchDictionary(digest));
     let (program, dictionary) =
         rank.node.programs.decompress_program(&payload, fetch_dictionary).await?;
     let runner = rank.node.runner.get().and_then(Weak::upgrade).ok_or(Failure::DISCONNECTED)?;

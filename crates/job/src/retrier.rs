@@ -92,7 +92,7 @@ impl Retrier {
                 node.retries.wait_for_slot(self.priority).await;
             }
             match retry.refresh {
-                Some(Stale::Dictionary) => node.programs.forget_shapes(),
+                Some(Stale::Dictionary) => node.programs.clear_shapes(),
                 Some(Stale::Catalog(version)) => {
                     if node.catalog.wait_for_version(version).await.is_err() {
                         failure = Failure::DISCONNECTED;

@@ -216,7 +216,9 @@ pub(crate) async fn fetch_copy(
     }
     let request =
         MetadataRequest::FetchEpochCopy(CopyRequest { subject, rank: rank.id(), version, bases });
-    if let Some((name, changes)) = rank.node.ask_nodes(&list_other_hosts(rank), request).await {
+    if let Some((name, changes)) =
+        rank.node.fetch_from_nodes(&list_other_hosts(rank), request).await
+    {
         store_copy(metadata, name, changes).await?;
     }
     Ok(())

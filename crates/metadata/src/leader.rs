@@ -160,7 +160,7 @@ async fn adopt_publication(
 ) -> Option<Publication> {
     let publication: Publication = metadata
         .node
-        .ask_neighbours(MetadataRequest::FetchPublication(subject.compute_id()))
+        .fetch_from_neighbours(MetadataRequest::FetchPublication(subject.compute_id()))
         .await?;
     (Some(publication.version) > stale.max(metadata.get_version(subject))).then(|| {
         metadata.store_publication(subject, publication.clone(), None);

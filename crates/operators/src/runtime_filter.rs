@@ -15,7 +15,7 @@ use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, Result, Value, find_set_indexes};
 
 use crate::keys::ValueSet;
-use crate::scan::{Verdict, decide_predicate};
+use crate::scan::{PruningResult, decide_predicate};
 use crate::sort::{SortColumn, sort_rows};
 
 #[derive(Clone)]
@@ -63,7 +63,7 @@ impl RuntimeFilter {
         match &self.condition {
             Condition::Threshold(threshold) => {
                 threshold.predicate.borrow().as_ref().is_none_or(|predicate| {
-                    decide_predicate(predicate, &|_| Some(zone)) != Verdict::NoRow
+                    decide_predicate(predicate, &|_| Some(zone)) != PruningResult::NoRow
                 })
             }
             Condition::ExcludedKeys(_) => true,

@@ -34,7 +34,7 @@ pub struct PlanningContext<'a> {
     pub options: PlannerOptions,
     /// Whether to compute [`PlannedQuery::explanation`].
     pub needs_explanation: bool,
-    /// Called every few hundred candidates. Its error ends the search.
+    /// Called every few hundred alternatives. Its error ends the search.
     pub check_cancellation: &'a dyn Fn() -> Result<()>,
 }
 
@@ -128,7 +128,7 @@ pub struct PlannerOptions {
     /// first run becomes slower; turn it on to prepare or explain a recurring query
     /// (journal/first-runs.md).
     pub eager_setup: bool,
-    /// Tries every join order and keeps every candidate. Off because its time is exponential and
+    /// Tries every join order and keeps every alternative. Off because its time is exponential and
     /// its gain small; tests turn it on to measure the default search (journal/planner-search.md).
     pub exhaustive_search: bool,
     /// Adds a large seeded random cost to each exchange. Off because plans become slow; tests turn

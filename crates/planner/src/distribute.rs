@@ -8,7 +8,7 @@ use cutwise_expression::{Expr, Field};
 use cutwise_types::{Error, NodeId, Result};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::estimation::profile::{ColumnEstimate, Origin};
 use crate::joins::block::is_join_tree;
 use crate::joins::block_search::plan_join_rows;
@@ -25,17 +25,17 @@ use crate::strategies::window::plan_window;
 const MAX_BRANCHING_LET_DEPTH: usize = 2;
 
 impl Planner<'_> {
-    /// Returns at least one candidate, cheapest first. Each has the columns of `plan`.
-    pub fn distribute_plan(&self, plan: &Plan) -> Result<Candidates> {
+    /// Returns at least one alternative, cheapest first. Each has the columns of `plan`.
+    pub fn distribute_plan(&self, plan: &Plan) -> Result<PlanAlternatives> {
         self.check_limits()?;
-        let apply_to_input = |operator: Plan, input: &Plan| -> Result<Candidates> {
+        let apply_to_input = |operator: Plan, input: &Plan| -> Result<PlanAlternatives> {
             Ok(self
                 .distribute_plan(input)?
                 .iter()
                 .map(|input| self.apply_operator(operator.clone(), input))
                 .collect())
         };
-        let candidates = match plan {
+        let alternatives = match plan {
             _ if is_join_tree(plan, false) => plan_join_rows(self, plan)?,
             Plan::Scan(scan) => vec![self.create_scan(scan)],
             Plan::Values { rows, .. } => vec![self.create_leaf(plan.clone(), rows.len() as f64)],
@@ -82,33 +82,36 @@ impl Planner<'_> {
                 return Err(Error::internal("the planner's input is already distributed"));
             }
         };
-        Ok(self.prune_candidates(candidates))
+        Ok(self.prune_alternatives(alternatives))
     }
 
-    /// Returns the cheapest way to have the rows of one of `candidates` on the coordinator.
-    pub fn gather_cheapest(&self, candidates: &[Rc<Candidate>]) -> Result<Rc<Candidate>> {
-        let gathered = candidates
+    /// Returns the cheapest way to have the rows of one of `alternatives` on the coordinator.
+    pub fn gather_cheapest(
+        &self,
+        alternatives: &[Rc<PlanAlternative>],
+    ) -> Result<Rc<PlanAlternative>> {
+        let gathered = alternatives
             .iter()
-            .map(|candidate| self.gather_rows(candidate, self.context.coordinator));
+            .map(|alternative| self.gather_rows(alternative, self.context.coordinator));
         gathered
             .min_by(|left, right| left.cost.get_score().total_cmp(&right.cost.get_score()))
-            .ok_or_else(|| Error::internal("the planner found no candidate"))
+            .ok_or_else(|| Error::internal("the planner found no alternative"))
     }
 
     /// Runs `operator` where the rows with equal `keys` have met.
     pub fn apply_to_partitions(
         &self,
         operator: &Plan,
-        inputs: &[Rc<Candidate>],
+        inputs: &[Rc<PlanAlternative>],
         keys: &[Expr],
-    ) -> Candidates {
+    ) -> PlanAlternatives {
         let partitioned = inputs.iter().flat_map(|input| self.colocate_rows(input, keys));
         partitioned.map(|input| self.apply_operator(operator.clone(), &input)).collect()
     }
 
-    fn plan_let(&self, id: RelationId, value: &Plan, body: &Plan) -> Result<Candidates> {
-        let candidates = self.distribute_plan(value)?;
-        let (cheapest, gathered) = (candidates[0].clone(), self.gather_cheapest(&candidates)?);
+    fn plan_let(&self, id: RelationId, value: &Plan, body: &Plan) -> Result<PlanAlternatives> {
+        let alternatives = self.distribute_plan(value)?;
+        let (cheapest, gathered) = (alternatives[0].clone(), self.gather_cheapest(&alternatives)?);
         let may_branch = self.names.count_relations() < MAX_BRANCHING_LET_DEPTH;
         let mut values = if cheapest.nodes == gathered.nodes {
             vec![gathered]
@@ -121,7 +124,7 @@ impl Planner<'_> {
             self.find_largest_home(body).filter(|_| may_branch && self.has_search_budget())
             && values.iter().all(|value| value.get_only_node() != Some(home))
         {
-            values.push(self.gather_rows(&candidates[0], home));
+            values.push(self.gather_rows(&alternatives[0], home));
         }
         let mut results = Vec::new();
         for value in values {
@@ -145,23 +148,23 @@ impl Planner<'_> {
         &self,
         plan: &Plan,
         id: RelationId,
-        value: &Rc<Candidate>,
-    ) -> Result<Candidates> {
+        value: &Rc<PlanAlternative>,
+    ) -> Result<PlanAlternatives> {
         self.names.bind_relations([(id, value.clone())], || self.distribute_plan(plan))
     }
 
     /// Plans the result of `build_body`, which may read `rows` several times. They are evaluated once.
     pub fn distribute_over_rows(
         &self,
-        rows: &Rc<Candidate>,
+        rows: &Rc<PlanAlternative>,
         build_body: impl FnOnce(Plan) -> Plan,
-    ) -> Result<Candidates> {
+    ) -> Result<PlanAlternatives> {
         let id = RelationId(self.names.allocate_index());
         let body = build_body(Plan::Reference { id, fields: rows.profile.list_fields() });
         self.distribute_with_relation(&body, id, &self.create_shared_value(rows))
     }
 
-    fn plan_reference(&self, id: RelationId, fields: &[Field]) -> Result<Rc<Candidate>> {
+    fn plan_reference(&self, id: RelationId, fields: &[Field]) -> Result<Rc<PlanAlternative>> {
         let Some(value) = &self.names.find_relation(id) else {
             return Err(Error::internal(format!(
                 "relation {} is referenced outside its definition",
@@ -186,9 +189,9 @@ impl Planner<'_> {
     }
 
     /// Inference plans its own messages, in about two round trips over the control tree.
-    fn plan_marginals(&self, plan: &Plan, marginals: &Marginals) -> Result<Rc<Candidate>> {
+    fn plan_marginals(&self, plan: &Plan, marginals: &Marginals) -> Result<Rc<PlanAlternative>> {
         let gather_child = |child| self.gather_cheapest(&self.distribute_plan(child)?);
-        let inputs: Candidates =
+        let inputs: PlanAlternatives =
             plan.list_children().into_iter().map(gather_child).try_collect()?;
         let factors = match marginals.get_scan() {
             Some(scan) => self.create_scan(scan),
@@ -198,14 +201,14 @@ impl Planner<'_> {
         let row_count = factors.profile.row_count as usize;
         let variable_count = marginals.arguments.variables.as_ref().map_or(row_count / 4, Vec::len);
         let leaf = self.create_leaf(plan.clone(), 2.0 * variable_count as f64);
-        let mut candidate =
-            self.create_candidate(plan.clone(), inputs, leaf.nodes.clone(), leaf.profile.clone());
-        candidate.lineage = leaf.lineage;
-        for (column, count) in candidate.profile.columns.iter_mut().zip([variable_count, 2]) {
+        let mut alternative =
+            self.create_alternative(plan.clone(), inputs, leaf.nodes.clone(), leaf.profile.clone());
+        alternative.lineage = leaf.lineage;
+        for (column, count) in alternative.profile.columns.iter_mut().zip([variable_count, 2]) {
             column.estimate = ColumnEstimate::guess(&column.field.data_type, count as f64);
         }
         let span = self.network.get_span(self.context.coordinator, &factors.nodes);
-        candidate.cost.latency_seconds += 4.0 * span.latency_seconds;
-        Ok(Rc::new(candidate))
+        alternative.cost.latency_seconds += 4.0 * span.latency_seconds;
+        Ok(Rc::new(alternative))
     }
 }

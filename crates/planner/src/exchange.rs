@@ -8,7 +8,7 @@ use cutwise_topology::Direction;
 use cutwise_types::{NodeId, NodeSet};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::cost::cpu::{estimate_message_seconds, estimate_routing_seconds};
 use crate::cost::network::{Collective, Transfer};
 use crate::estimation::message_size::MessageSize;
@@ -31,12 +31,12 @@ const MAX_SHUFFLE_RECEIVER_COUNT: usize = 24;
 impl Planner<'_> {
     pub fn create_exchange(
         &self,
-        input: &Rc<Candidate>,
+        input: &Rc<PlanAlternative>,
         kind: ExchangeKind,
         receivers: Rc<NodeSet>,
         profile: Profile,
         transfer: Transfer,
-    ) -> Candidate {
+    ) -> PlanAlternative {
         let salt = compute_hash(std::mem::discriminant(&kind));
         // Lowering fills in the input, the senders, the route and the size.
         let exchange = Exchange {
@@ -46,31 +46,36 @@ impl Planner<'_> {
             limit: SizeLimit::default(),
         };
         let operator = Plan::Exchange(Box::new(exchange));
-        let mut candidate =
-            self.create_candidate(operator, vec![input.clone()], receivers, profile);
+        let mut alternative =
+            self.create_alternative(operator, vec![input.clone()], receivers, profile);
         let moved_share = (transfer.total_bytes
             / input.profile.estimate_bytes(input.profile.row_count).max(1.0))
         .min(1.0);
         let message_seconds = moved_share * estimate_message_seconds(&input.profile);
-        candidate.cost.add_compute(message_seconds.max(estimate_routing_seconds(&input.profile)));
-        self.charge_transfer(&mut candidate, transfer, salt);
-        candidate
+        alternative.cost.add_compute(message_seconds.max(estimate_routing_seconds(&input.profile)));
+        self.charge_transfer(&mut alternative, transfer, salt);
+        alternative
     }
 
     /// `salt` identifies the kind of exchange.
-    pub fn charge_transfer(&self, candidate: &mut Candidate, transfer: Transfer, salt: u64) {
-        let node_count = candidate.nodes.len().max(candidate.inputs[0].nodes.len());
-        let cost = &mut candidate.cost;
+    pub fn charge_transfer(
+        &self,
+        alternative: &mut PlanAlternative,
+        transfer: Transfer,
+        salt: u64,
+    ) {
+        let node_count = alternative.nodes.len().max(alternative.inputs[0].nodes.len());
+        let cost = &mut alternative.cost;
         cost.latency_seconds += transfer.latency_seconds;
         cost.transfer_seconds += transfer.busy_seconds;
         cost.overhead_seconds += node_count as f64 * NODE_OVERHEAD_SECONDS;
         cost.overhead_seconds +=
-            self.policy.get_exchange_bias_seconds((salt, candidate.lineage, &candidate.nodes));
-        candidate.transfer = Some(transfer);
+            self.policy.get_exchange_bias_seconds((salt, alternative.lineage, &alternative.nodes));
+        alternative.transfer = Some(transfer);
     }
 
     /// Moves all rows to `sink`, and combines them.
-    pub fn gather_rows(&self, input: &Rc<Candidate>, sink: NodeId) -> Rc<Candidate> {
+    pub fn gather_rows(&self, input: &Rc<PlanAlternative>, sink: NodeId) -> Rc<PlanAlternative> {
         if input.get_only_node() == Some(sink) {
             return input.clone();
         }
@@ -83,11 +88,15 @@ impl Planner<'_> {
     }
 
     /// If `input` only projects or filters rows that have met on another node, lets them meet on `sink`.
-    fn redirect_reduce(&self, input: &Candidate, sink: NodeId) -> Option<Rc<Candidate>> {
+    fn redirect_reduce(
+        &self,
+        input: &PlanAlternative,
+        sink: NodeId,
+    ) -> Option<Rc<PlanAlternative>> {
         let redirected = match &input.operator {
             Plan::Project { .. } | Plan::Filter { .. } => {
                 let rows = self.redirect_reduce(&input.inputs[0], sink)?;
-                self.derive_candidate(input.operator.clone(), &rows)
+                self.derive_alternative(input.operator.clone(), &rows)
             }
             Plan::Exchange(exchange)
                 if matches!(exchange.kind, ExchangeKind::Reduce { .. })
@@ -97,7 +106,7 @@ impl Planner<'_> {
             }
             _ => return None,
         };
-        Some(Rc::new(Candidate {
+        Some(Rc::new(PlanAlternative {
             profile: input.profile.clone(),
             lineage: input.lineage,
             combine: input.combine.clone(),
@@ -106,12 +115,14 @@ impl Planner<'_> {
         }))
     }
 
-    fn create_reduce(&self, input: &Rc<Candidate>, sink: NodeId) -> Rc<Candidate> {
+    fn create_reduce(&self, input: &Rc<PlanAlternative>, sink: NodeId) -> Rc<PlanAlternative> {
         if !self.options.in_network_merging
             && matches!(input.combine, Combine::Merge { key_count: 1.., .. })
         {
-            let unmerged =
-                Rc::new(Candidate { combine: Combine::Concatenate, ..Candidate::clone(input) });
+            let unmerged = Rc::new(PlanAlternative {
+                combine: Combine::Concatenate,
+                ..PlanAlternative::clone(input)
+            });
             return self.merge_locally(&self.gather_rows(&unmerged, sink), &input.combine);
         }
         let size = self.estimator.estimate_message_size(input);
@@ -150,7 +161,7 @@ impl Planner<'_> {
         let profile = profile_combined_rows(input, 1.0);
         let exchange =
             self.create_exchange(input, kind, Rc::new(NodeSet::single(sink)), profile, transfer);
-        Rc::new(Candidate { combine: input.combine.clone(), ..exchange })
+        Rc::new(PlanAlternative { combine: input.combine.clone(), ..exchange })
     }
 
     /// Lists the nodes on which rows from `nodes` may meet.
@@ -160,7 +171,7 @@ impl Planner<'_> {
     }
 
     /// Lists the sinks for `input`, and the node that has most of its rows, if there is one.
-    pub fn list_meeting_nodes(&self, input: &Candidate) -> Vec<NodeId> {
+    pub fn list_meeting_nodes(&self, input: &PlanAlternative) -> Vec<NodeId> {
         let majority = (input.profile.node_shares.first()).filter(|(_, share)| {
             *share > 0.5 && input.nodes.len() > 1 && self.options.placement_search
         });
@@ -172,14 +183,18 @@ impl Planner<'_> {
     }
 
     /// Lists the ways to copy all rows to each of `receivers`.
-    pub fn broadcast_rows(&self, input: &Rc<Candidate>, receivers: &Rc<NodeSet>) -> Candidates {
+    pub fn broadcast_rows(
+        &self,
+        input: &Rc<PlanAlternative>,
+        receivers: &Rc<NodeSet>,
+    ) -> PlanAlternatives {
         if receivers.len() == 1 {
             return receivers.iter().map(|sink| self.gather_rows(input, sink)).collect();
         }
         if matches!(input.operator, Plan::Values { .. }) {
-            return vec![Rc::new(Candidate {
+            return vec![Rc::new(PlanAlternative {
                 nodes: receivers.clone(),
-                ..Candidate::clone(input)
+                ..PlanAlternative::clone(input)
             })];
         }
         let Some(root) = input.get_only_node() else {
@@ -198,10 +213,10 @@ impl Planner<'_> {
 
     fn create_broadcast(
         &self,
-        input: &Rc<Candidate>,
+        input: &Rc<PlanAlternative>,
         root: NodeId,
         receivers: &Rc<NodeSet>,
-    ) -> Rc<Candidate> {
+    ) -> Rc<PlanAlternative> {
         let MessageSize { sent_bytes, known_share, .. } =
             self.estimator.estimate_message_size(input);
         let collective = Collective {
@@ -230,7 +245,7 @@ impl Planner<'_> {
     /// Prices `message_count` individually routed messages that have the rows of `input`.
     pub fn price_routed_rows(
         &self,
-        input: &Candidate,
+        input: &PlanAlternative,
         receivers: &Rc<NodeSet>,
         message_count: f64,
     ) -> Transfer {
@@ -255,10 +270,10 @@ impl Planner<'_> {
     /// Partitions the rows over `receivers` by a hash of `keys`, and combines them.
     pub fn shuffle_rows(
         &self,
-        input: &Rc<Candidate>,
+        input: &Rc<PlanAlternative>,
         keys: &[Expr],
         receivers: &Rc<NodeSet>,
-    ) -> Rc<Candidate> {
+    ) -> Rc<PlanAlternative> {
         let receiver_count = receivers.len() as f64;
         let transfer =
             self.price_routed_rows(input, receivers, input.nodes.len() as f64 * receiver_count);
@@ -273,7 +288,11 @@ impl Planner<'_> {
     }
 
     /// Applies a `Merge` with keys on each node. Any other `combine` is optional, and is skipped.
-    pub fn merge_locally(&self, input: &Rc<Candidate>, combine: &Combine) -> Rc<Candidate> {
+    pub fn merge_locally(
+        &self,
+        input: &Rc<PlanAlternative>,
+        combine: &Combine,
+    ) -> Rc<PlanAlternative> {
         let Combine::Merge { key_count: 1.., functions } = combine else {
             return input.clone();
         };
@@ -284,32 +303,33 @@ impl Planner<'_> {
     }
 
     /// Lists the ways to bring rows with equal `keys` to one node, and combine them.
-    pub fn colocate_rows(&self, input: &Rc<Candidate>, keys: &[Expr]) -> Candidates {
+    pub fn colocate_rows(&self, input: &Rc<PlanAlternative>, keys: &[Expr]) -> PlanAlternatives {
         if input.is_partitioned_by(keys) {
             return vec![input.clone()];
         }
         let sinks = self.list_meeting_nodes(input).into_iter();
-        let mut candidates: Candidates = sinks.map(|sink| self.gather_rows(input, sink)).collect();
+        let mut alternatives: PlanAlternatives =
+            sinks.map(|sink| self.gather_rows(input, sink)).collect();
         if self.options.placement_search && !keys.is_empty() {
-            candidates.extend(send_to_owners(self, input, keys));
-            candidates.extend(
+            alternatives.extend(send_to_owners(self, input, keys));
+            alternatives.extend(
                 list_key_subsets(keys)
                     .filter_map(|keys| partition_by_directory(self, input, keys, true)),
             );
-            candidates.extend(keys.iter().filter_map(|key| partition_union(self, input, key)));
+            alternatives.extend(keys.iter().filter_map(|key| partition_union(self, input, key)));
             let receivers = self.choose_shuffle_receivers(&input.nodes);
             let key_count: f64 =
                 keys.iter().map(|key| input.profile.estimate_expr(key).distinct_count).product();
             if key_count >= receivers.len() as f64 {
-                candidates.push(self.shuffle_rows(input, keys, &receivers));
+                alternatives.push(self.shuffle_rows(input, keys, &receivers));
             }
         }
-        candidates
+        alternatives
     }
 }
 
 /// Describes the rows of `input` after they are combined on `node_count` nodes.
-pub fn profile_combined_rows(input: &Candidate, node_count: f64) -> Profile {
+pub fn profile_combined_rows(input: &PlanAlternative, node_count: f64) -> Profile {
     let mut profile = input.profile.clone();
     let key_count =
         if let Combine::Merge { key_count, .. } = input.combine { key_count } else { 0 };

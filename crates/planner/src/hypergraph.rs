@@ -179,10 +179,9 @@ impl Hypergraph {
 
     /// Returns the decomposition of least width, and then fewest internal bags, over all roots.
     pub fn find_narrowest_decomposition(&self) -> Option<Decomposition> {
-        self.atoms
-            .iter()
-            .map(|root| self.decompose_along(self.build_join_tree(root)))
-            .min_by_key(|candidate| (candidate.get_width(), candidate.tree.count_internal_bags()))
+        self.atoms.iter().map(|root| self.decompose_along(self.build_join_tree(root))).min_by_key(
+            |alternative| (alternative.get_width(), alternative.tree.count_internal_bags()),
+        )
     }
 
     pub fn decompose_along(&self, tree: JoinTree) -> Decomposition {

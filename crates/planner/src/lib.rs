@@ -1,10 +1,10 @@
 //! Decomposition, placement and routing of queries. The planner performs no I/O.
 //!
-//! `distribute` walks the logical plan and returns candidates: placed sub-plans, with sizes from
+//! `distribute` walks the logical plan and returns alternatives: placed sub-plans, with sizes from
 //! `estimation` and prices from `cost`. `joins` and `strategies` propose them, and `search` decides
 //! which to keep. `output` then builds trees for the cheapest.
 
-mod candidate;
+mod alternative;
 mod common_subplans;
 mod context;
 mod cost;

@@ -7,14 +7,14 @@ use cutwise_algebra::{ColumnAllocator, Plan, RelationId};
 use cutwise_expression::Field;
 use cutwise_types::DataType;
 
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 
 pub struct Names {
     columns: RefCell<ColumnAllocator>,
     /// The next relation id or scan index.
     next_index: Cell<u32>,
     /// The values of the enclosing `Let` and `Recursive` operators, innermost last.
-    relations: RefCell<Vec<(RelationId, Rc<Candidate>)>>,
+    relations: RefCell<Vec<(RelationId, Rc<PlanAlternative>)>>,
 }
 
 impl Names {
@@ -46,7 +46,7 @@ impl Names {
     /// Calls `plan_body` with `relations` in scope.
     pub fn bind_relations<T>(
         &self,
-        relations: impl IntoIterator<Item = (RelationId, Rc<Candidate>)>,
+        relations: impl IntoIterator<Item = (RelationId, Rc<PlanAlternative>)>,
         plan_body: impl FnOnce() -> T,
     ) -> T {
         let depth = self.count_relations();
@@ -60,7 +60,7 @@ impl Names {
         self.relations.borrow().len()
     }
 
-    pub fn find_relation(&self, id: RelationId) -> Option<Rc<Candidate>> {
+    pub fn find_relation(&self, id: RelationId) -> Option<Rc<PlanAlternative>> {
         self.relations
             .borrow()
             .iter()

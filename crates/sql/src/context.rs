@@ -81,7 +81,7 @@ pub trait BindContext {
 
     /// Whether to materialize a CTE or a set operand, so that no fallible expression reads a row that
     /// it omits. That changes only errors, so a session may first try the statement without it.
-    fn confirm_fence(&self, _is_in_view: bool) -> bool {
+    fn confirm_barrier(&self, _is_in_view: bool) -> bool {
         true
     }
 

@@ -66,14 +66,14 @@ impl CopyReport {
                 .filter(|_| state.log.synced_sequence >= state.fragment.position.sequence),
             has_read_lease: has_read_lease(&configuration, &state),
             remaining_fence_lease: copy.fences.read_value().compute_remaining_lease(),
-            watermark: state.log.get_evidence().watermark.max(state.fragment.position),
+            watermark: state.log.get_bounds().watermark.max(state.fragment.position),
             position: state.fragment.position,
             candidates: state.fragment.candidates.clone(),
             is_complete: state.count_undurable_rows() == 0 && state.log.error.is_none(),
             missing_row_count: state.fragment.count_missing_rows(),
             integrity: state.log.condition.integrity,
             is_current: state.is_reconciled()
-                || seal_version.is_some() && seal_version == state.log.get_evidence().seal_version,
+                || seal_version.is_some() && seal_version == state.log.get_bounds().seal_version,
             required_candidates: match home == context.node {
                 true => list_required_candidates(context, &state),
                 false => NodeSet::new(),

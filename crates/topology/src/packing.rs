@@ -40,7 +40,7 @@ impl Graph {
         if demand.count_remote_terminals() == 1 {
             let terminal = demand.terminals.iter().find(|&node| node != demand.root)?;
             improve_by_flows(&model, terminal, &mut best);
-        } else if is_worth_packing(&model, &best.cost) {
+        } else if can_packing_reduce_cost(&model, &best.cost) {
             improve_by_repricing(&model, seed, &mut best)?;
             if demand.total_bytes > demand.terminal_bytes
                 && 2.0 * best.cost.busiest_link_seconds > best.cost.seconds
@@ -54,7 +54,7 @@ impl Graph {
 
 /// Returns false if delay dominates `shallow_cost`, or if the links of the root or of a terminal
 /// are already full.
-fn is_worth_packing(model: &CostModel, shallow_cost: &RouteCost) -> bool {
+fn can_packing_reduce_cost(model: &CostModel, shallow_cost: &RouteCost) -> bool {
     let CostModel { graph, demand, .. } = model;
     let get_capacity = |node| -> f64 {
         graph.get_outgoing_edges(node).iter().map(|edge| edge.bytes_per_second).sum()
@@ -147,7 +147,7 @@ fn equalize_finish_times(model: &CostModel, trees: &[LoadedTree], shares: &[f64]
 /// coordinators may be choosing the same links in the same instant.
 fn improve_by_flows(model: &CostModel, terminal: NodeId, best: &mut Packing) {
     let is_long = best.cost.busiest_link_seconds > LONG_TRANSFER_SHARE * best.cost.seconds;
-    if is_worth_packing(model, &best.cost) {
+    if can_packing_reduce_cost(model, &best.cost) {
         for (paths, rates) in list_flows(model, terminal, MAX_PATH_COUNT, 1.0) {
             best.keep_better(Packing::new(model, paths, rates));
         }
@@ -189,7 +189,7 @@ fn improve_by_repricing(model: &CostModel, seed: u64, best: &mut Packing) -> Opt
                 *penalty += 0.5 * (seconds / packing.cost.busiest_link_seconds).powi(4) as f32;
             }
             best.keep_better(packing);
-            if !is_worth_packing(model, &best.cost) {
+            if !can_packing_reduce_cost(model, &best.cost) {
                 return Some(());
             }
         }
@@ -231,7 +231,7 @@ fn improve_by_balancing(model: &CostModel, seed: u64, best: &mut Packing) -> Opt
     let mut lengths: Vec<_> = delays.iter().enumerate().map(add_jitter).collect();
     let mut trees = Vec::new();
     for _ in 0..BALANCING_PASS_COUNT * MAX_TREE_COUNT {
-        if !is_worth_packing(model, &best.cost) {
+        if !can_packing_reduce_cost(model, &best.cost) {
             break;
         }
         let search = grow_tree(graph, demand.root, demand.terminals, |index| (lengths[index], 0.0));

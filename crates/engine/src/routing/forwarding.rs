@@ -259,7 +259,7 @@ impl Session {
                 .savepoints
                 .iter()
                 .map(|savepoint| savepoint.id)
-                .chain(self.unfenced_savepoint_id)
+                .chain(self.barrier_free_savepoint_id)
                 .collect(),
             is_in_block: !is_last && !self.is_whole_transaction,
             is_last,

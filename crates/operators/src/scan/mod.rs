@@ -22,7 +22,7 @@ pub(crate) use message_pass::MessagePass;
 use part_scanner::PartScan;
 pub(crate) use partials::aggregate_pipeline;
 pub use partials::compute_partials;
-pub(crate) use pruning::{Verdict, decide_predicate, find_monotone_source};
+pub(crate) use pruning::{PruningResult, decide_predicate, find_monotone_source};
 pub use sizing::{ScanSummary, measure_scan};
 
 use crate::LocalContext;

@@ -10,7 +10,7 @@ use cutwise_types::{Batch, Column, Value};
 
 /// For which rows of a zone a predicate is true.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Verdict {
+pub(crate) enum PruningResult {
     NoRow,
     Unknown,
     AllRows,
@@ -19,8 +19,8 @@ pub(crate) enum Verdict {
 pub(crate) fn decide_predicate<'a>(
     predicate: &Expr,
     get_zone: &dyn Fn(ColumnId) -> Option<&'a Zone>,
-) -> Verdict {
-    try_decide(predicate, get_zone).unwrap_or(Verdict::Unknown)
+) -> PruningResult {
+    try_decide(predicate, get_zone).unwrap_or(PruningResult::Unknown)
 }
 
 /// Returns the `conjuncts` that the zones leave undecided, or `None` if no row satisfies them all.
@@ -31,9 +31,9 @@ pub(super) fn simplify_conjuncts<'a, 'z>(
     let mut undecided = Vec::new();
     for conjunct in conjuncts {
         match decide_predicate(conjunct, get_zone) {
-            Verdict::NoRow => return None,
-            Verdict::Unknown => undecided.push(conjunct),
-            Verdict::AllRows => {}
+            PruningResult::NoRow => return None,
+            PruningResult::Unknown => undecided.push(conjunct),
+            PruningResult::AllRows => {}
         }
     }
     Some(undecided)
@@ -54,15 +54,15 @@ pub(super) fn is_excluded_by_dictionary(predicate: &Expr, segment: &Segment) -> 
 fn try_decide<'a>(
     predicate: &Expr,
     get_zone: &dyn Fn(ColumnId) -> Option<&'a Zone>,
-) -> Option<Verdict> {
+) -> Option<PruningResult> {
     let decide = |operand| decide_predicate(operand, get_zone);
     let compare = |operand, function, literal: &Value| {
         decide_comparison(operand, function, literal, get_zone)
     };
     let Some((function, arguments)) = predicate.as_call() else {
         return match predicate.as_literal() {
-            Some(_) if predicate.is_true() => Some(Verdict::AllRows),
-            Some(_) => Some(Verdict::NoRow),
+            Some(_) if predicate.is_true() => Some(PruningResult::AllRows),
+            Some(_) => Some(PruningResult::NoRow),
             None => compare(predicate, Function::Equal, &Value::Boolean(true)),
         };
     };
@@ -73,15 +73,15 @@ fn try_decide<'a>(
         (Function::IsNull | Function::IsNotNull, [operand]) => {
             let zone = get_zone(find_monotone_source(operand)?)?;
             let is_true = zone.is_all_null() == (function == Function::IsNull);
-            let verdict = if is_true { Verdict::AllRows } else { Verdict::NoRow };
-            (zone.is_all_null() || zone.null_count == 0).then_some(verdict)
+            let result = if is_true { PruningResult::AllRows } else { PruningResult::NoRow };
+            (zone.is_all_null() || zone.null_count == 0).then_some(result)
         }
         (Function::InList, [operand, items @ ..]) => {
-            let mut verdicts =
+            let mut results =
                 items.iter().map(|item| compare(operand, Function::Equal, item.as_literal()?));
-            verdicts
-                .find(|&verdict| verdict != Some(Verdict::NoRow))
-                .unwrap_or(Some(Verdict::NoRow))
+            results
+                .find(|&result| result != Some(PruningResult::NoRow))
+                .unwrap_or(Some(PruningResult::NoRow))
         }
         (_, [operand, Expr::Literal { value, .. }]) if function.is_comparison() => {
             compare(operand, function, value)
@@ -107,11 +107,11 @@ fn decide_comparison<'a>(
     comparison: Function,
     literal: &Value,
     get_zone: &dyn Fn(ColumnId) -> Option<&'a Zone>,
-) -> Option<Verdict> {
+) -> Option<PruningResult> {
     let column = find_monotone_source(operand)?;
     let zone = get_zone(column)?;
     if literal.is_null() || zone.is_all_null() {
-        return Some(Verdict::NoRow);
+        return Some(PruningResult::NoRow);
     }
     let (min, max) = zone.range.as_ref()?;
     let orderings = if operand.as_column().is_some() {
@@ -129,15 +129,15 @@ fn decide_orderings(
     comparison: Function,
     orderings: RangeInclusive<Ordering>,
     has_nulls: bool,
-) -> Option<Verdict> {
+) -> Option<PruningResult> {
     let mut results = [Ordering::Less, Ordering::Equal, Ordering::Greater]
         .into_iter()
         .filter(|ordering| orderings.contains(ordering))
         .map(|ordering| comparison.accepts_ordering(ordering));
     if !results.clone().any(|is_true| is_true) {
-        return Some(Verdict::NoRow);
+        return Some(PruningResult::NoRow);
     }
-    (!has_nulls && results.all(|is_true| is_true)).then_some(Verdict::AllRows)
+    (!has_nulls && results.all(|is_true| is_true)).then_some(PruningResult::AllRows)
 }
 
 /// Returns the column of which `expr` is a nondecreasing function that is NULL only for NULL.

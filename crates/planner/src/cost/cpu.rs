@@ -4,7 +4,7 @@ use cutwise_algebra::{Aggregate, Join, Plan, RangeCondition};
 use cutwise_expression::Expr;
 use cutwise_segment::{MAX_TEXT_DICTIONARY_LENGTH, MIN_PARTIAL_ROWS_PER_GROUP};
 
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 use crate::estimation::profile::{ColumnProfile, Profile};
 
 /// The time to decode, compare, copy or add one value.
@@ -85,10 +85,10 @@ pub fn estimate_output_seconds(profile: &Profile) -> f64 {
     profile.get_largest_row_count() * profile.columns.len() as f64 * VALUE_SECONDS
 }
 
-fn is_scan_pipeline(candidate: &Candidate) -> bool {
-    match candidate.operator {
-        Plan::Filter { .. } | Plan::Project { .. } => is_scan_pipeline(&candidate.inputs[0]),
-        _ => matches!(candidate.operator, Plan::Scan(_)),
+fn is_scan_pipeline(alternative: &PlanAlternative) -> bool {
+    match alternative.operator {
+        Plan::Filter { .. } | Plan::Project { .. } => is_scan_pipeline(&alternative.inputs[0]),
+        _ => matches!(alternative.operator, Plan::Scan(_)),
     }
 }
 
@@ -102,7 +102,7 @@ impl CpuModel {
     pub fn estimate_operator_seconds(
         &self,
         operator: &Plan,
-        input: &Candidate,
+        input: &PlanAlternative,
         output: &Profile,
     ) -> f64 {
         let row_count = input.profile.get_largest_row_count();
@@ -159,7 +159,7 @@ impl CpuModel {
     fn estimate_aggregate_seconds(
         &self,
         aggregate: &Aggregate,
-        input: &Candidate,
+        input: &PlanAlternative,
         output: &Profile,
     ) -> f64 {
         let group_count = output.get_largest_row_count();

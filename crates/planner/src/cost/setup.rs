@@ -1,6 +1,6 @@
 //! The cost of building a holder index or of filling lookup slices, which later queries do not pay.
 
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 use crate::context::Setup;
 use crate::planner::Planner;
 
@@ -15,9 +15,9 @@ impl Planner<'_> {
     }
 }
 
-/// Appends the setups of `candidate` and its inputs that are not yet in `setups`.
-pub fn collect_setups(candidate: &Candidate, setups: &mut Vec<Setup>) {
+/// Appends the setups of `alternative` and its inputs that are not yet in `setups`.
+pub fn collect_setups(alternative: &PlanAlternative, setups: &mut Vec<Setup>) {
     let is_new = |setup: &Setup| setups.iter().all(|other| other.name != setup.name);
-    setups.extend(candidate.setup.filter(is_new));
-    candidate.inputs.iter().for_each(|input| collect_setups(input, setups));
+    setups.extend(alternative.setup.filter(is_new));
+    alternative.inputs.iter().for_each(|input| collect_setups(input, setups));
 }

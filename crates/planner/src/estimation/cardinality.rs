@@ -4,7 +4,7 @@ use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, combine_hashes};
 
-use crate::candidate::compute_hash;
+use crate::alternative::compute_hash;
 use crate::estimation::profile::{ColumnProfile, Profile, UNIQUE_RATIO};
 
 /// Several keys may be correlated, so grouping by them is assumed to leave at most this share of the

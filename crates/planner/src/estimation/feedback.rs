@@ -6,7 +6,7 @@ use std::rc::Rc;
 use cutwise_algebra::{Combine, Plan};
 
 use crate::ObservedSize;
-use crate::candidate::{Candidate, compute_hash};
+use crate::alternative::{PlanAlternative, compute_hash};
 use crate::estimation::Estimator;
 use crate::estimation::profile::Profile;
 use crate::estimation::reduction::Reductions;
@@ -20,7 +20,7 @@ fn list_related_fingerprints(lineage: u64, reductions: &Reductions) -> RangeIncl
     hash & !SHAPE_MASK..=hash | SHAPE_MASK
 }
 
-impl Candidate {
+impl PlanAlternative {
     pub fn get_fingerprint(&self) -> u32 {
         let columns = match self.combine {
             Combine::Merge { key_count, .. } => &self.profile.columns[..key_count],
@@ -37,9 +37,9 @@ impl Candidate {
 }
 
 impl Estimator<'_> {
-    pub fn find_observed_size(&self, candidate: &Candidate) -> Option<&ObservedSize> {
+    pub fn find_observed_size(&self, alternative: &PlanAlternative) -> Option<&ObservedSize> {
         let observed_sizes = Some(self.observed_sizes).filter(|sizes| !sizes.is_empty())?;
-        observed_sizes.get(&candidate.get_fingerprint())
+        observed_sizes.get(&alternative.get_fingerprint())
     }
 
     /// Returns the most rows that an earlier attempt found in a projection or an aggregate of the
@@ -51,33 +51,33 @@ impl Estimator<'_> {
         self.observed_sizes.range(fingerprints).map(count_rows).fold(0.0, f64::max)
     }
 
-    /// Replaces the estimates of `candidate` by what an earlier attempt measured.
-    pub fn apply_feedback(&self, mut candidate: Candidate) -> Rc<Candidate> {
-        if let Some(observed) = self.find_observed_size(&candidate) {
-            let profile = &mut candidate.profile;
+    /// Replaces the estimates of `alternative` by what an earlier attempt measured.
+    pub fn apply_feedback(&self, mut alternative: PlanAlternative) -> Rc<PlanAlternative> {
+        if let Some(observed) = self.find_observed_size(&alternative) {
+            let profile = &mut alternative.profile;
             let row_count = observed.row_count as f64;
             profile.correct_row_count(
-                observed.correct_estimate(profile.row_count, candidate.nodes.len()),
+                observed.correct_estimate(profile.row_count, alternative.nodes.len()),
             );
-            profile.known_row_count = match &candidate.combine {
+            profile.known_row_count = match &alternative.combine {
                 Combine::Merge { key_count, .. } => (profile.columns[..*key_count].iter())
                     .filter(|key| key.origin.is_stored_column())
                     .map(|key| key.estimate.distinct_count.min(row_count))
-                    .fold(row_count / candidate.nodes.len() as f64, f64::max)
+                    .fold(row_count / alternative.nodes.len() as f64, f64::max)
                     .max(observed.key_count as f64),
                 _ => profile.known_row_count.min(profile.row_count).max(row_count),
             };
-        } else if matches!(candidate.operator, Plan::Filter { .. } | Plan::Join(_))
-            && candidate.profile.reductions.count_joined_atoms() <= 1
-            && candidate.combine == Combine::Concatenate
+        } else if matches!(alternative.operator, Plan::Filter { .. } | Plan::Join(_))
+            && alternative.profile.reductions.count_joined_atoms() <= 1
+            && alternative.combine == Combine::Concatenate
             && !self.observed_sizes.is_empty()
         {
             // An aggregate of these rows has at most as many.
-            let row_count = self.find_observed_row_count(candidate.lineage, &candidate.profile);
-            if row_count > candidate.profile.row_count {
-                candidate.profile.correct_row_count(row_count);
+            let row_count = self.find_observed_row_count(alternative.lineage, &alternative.profile);
+            if row_count > alternative.profile.row_count {
+                alternative.profile.correct_row_count(row_count);
             }
         }
-        Rc::new(candidate)
+        Rc::new(alternative)
     }
 }

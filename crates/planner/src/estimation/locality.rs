@@ -4,7 +4,7 @@ use cutwise_algebra::{HolderStatistics, KeySource, MAX_LISTED_HOLDERS, MAX_PRIVA
 use cutwise_expression::{ColumnId, Expr};
 use itertools::Itertools;
 
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 use crate::estimation::Estimator;
 
 /// The bytes that building an index sends for each key, and in addition for each shared key.
@@ -15,7 +15,7 @@ const CLUSTERED_INDEX_BYTES: (f64, f64) = (1.0 / 32.0, 2.0);
 impl Estimator<'_> {
     /// Whether the statistics of a stored key column show that few rows of `input` can merge. The
     /// estimated group count is no evidence for that, because correlated keys inflate it.
-    pub fn has_local_merge_key(&self, input: &Candidate) -> bool {
+    pub fn has_local_merge_key(&self, input: &PlanAlternative) -> bool {
         let is_local = |key: &Expr| {
             let source = input.profile.find_key_source(std::iter::once(key));
             source.is_some_and(|source| {
@@ -30,8 +30,8 @@ impl Estimator<'_> {
     /// Guesses the statistics of an index that is not built yet, and the bytes to build it.
     pub fn guess_holders(
         &self,
-        sender: &Candidate,
-        receiver: &Candidate,
+        sender: &PlanAlternative,
+        receiver: &PlanAlternative,
         source: &KeySource,
         target: &KeySource,
         eccentricity: f64,

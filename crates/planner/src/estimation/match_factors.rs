@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwise_algebra::{Plan, ScanSize};
 
-use crate::candidate::{Candidate, compute_hash};
+use crate::alternative::{PlanAlternative, compute_hash};
 use crate::estimation::profile::Profile;
 use crate::{FilteredScan, ObservedSize, PlannedQuery};
 
@@ -124,7 +124,7 @@ impl MatchFactors {
 }
 
 /// Lists the exchanges of `root`, each after those below it. Its shared values must not be bound.
-pub(crate) fn list_exchange_estimates(root: &Candidate) -> Vec<ExchangeEstimate> {
+pub(crate) fn list_exchange_estimates(root: &PlanAlternative) -> Vec<ExchangeEstimate> {
     let mut collector = Collector::default();
     collector.collect_sources(root);
     collector.estimates
@@ -133,26 +133,28 @@ pub(crate) fn list_exchange_estimates(root: &Candidate) -> Vec<ExchangeEstimate>
 #[derive(Default)]
 struct Collector {
     estimates: Vec<ExchangeEstimate>,
-    /// The result for each visited candidate, which may have many readers.
-    sources: BTreeMap<*const Candidate, Sources>,
+    /// The result for each visited alternative, which may have many readers.
+    sources: BTreeMap<*const PlanAlternative, Sources>,
 }
 
 impl Collector {
-    fn collect_sources(&mut self, candidate: &Candidate) -> Sources {
-        if let Some(sources) = self.sources.get(&std::ptr::from_ref(candidate)) {
+    fn collect_sources(&mut self, alternative: &PlanAlternative) -> Sources {
+        if let Some(sources) = self.sources.get(&std::ptr::from_ref(alternative)) {
             return sources.clone();
         }
         let mut sources = Sources::default();
-        for input in &candidate.inputs {
+        for input in &alternative.inputs {
             let other = self.collect_sources(input);
             sources.scan_row_counts.extend(other.scan_row_counts);
             sources.exchanges.extend(other.exchanges);
             sources.key_signatures.extend(other.key_signatures);
         }
-        match (&candidate.operator, &candidate.inputs[..]) {
+        match (&alternative.operator, &alternative.inputs[..]) {
             (Plan::Filter { .. }, [input]) => {
                 if let Plan::Scan(scan) = &input.operator {
-                    sources.scan_row_counts.insert(compute_hash(scan), candidate.profile.row_count);
+                    sources
+                        .scan_row_counts
+                        .insert(compute_hash(scan), alternative.profile.row_count);
                 }
             }
             (Plan::Join(join), [left, right]) => {
@@ -176,7 +178,7 @@ impl Collector {
             }
             _ => {}
         }
-        self.sources.insert(candidate, sources.clone());
+        self.sources.insert(alternative, sources.clone());
         sources
     }
 }

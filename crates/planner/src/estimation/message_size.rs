@@ -1,9 +1,9 @@
 //! Estimates the encoded size of the rows that an exchange sends.
 
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 use crate::estimation::Estimator;
 
-/// The predicted size of a candidate's rows as messages.
+/// The predicted size of an alternative's rows as messages.
 pub struct MessageSize {
     /// The sum over the senders.
     pub sent_bytes: f64,
@@ -15,7 +15,7 @@ pub struct MessageSize {
 }
 
 impl Estimator<'_> {
-    pub fn estimate_message_size(&self, input: &Candidate) -> MessageSize {
+    pub fn estimate_message_size(&self, input: &PlanAlternative) -> MessageSize {
         let profile = &input.profile;
         let combined_row_count = input.count_combined_rows();
         // Clustered values are as dense on each node as they are together.

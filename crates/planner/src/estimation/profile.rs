@@ -9,7 +9,7 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, NodeId, TableId};
 use itertools::Itertools;
 
-use crate::candidate::compute_hash;
+use crate::alternative::compute_hash;
 use crate::estimation::reduction::Reductions;
 use crate::estimation::tuple_count::{Determinants, TupleCount};
 use crate::strategies::partitioning::Partitioner;

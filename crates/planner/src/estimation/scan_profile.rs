@@ -7,7 +7,7 @@ use cutwise_algebra::{ColumnStatistics, Scan, ScanColumn, TableStatistics, conve
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::DataType;
 
-use crate::candidate::compute_hash;
+use crate::alternative::compute_hash;
 use crate::estimation::profile::{ColumnEstimate, Origin, Profile, UNIQUE_RATIO};
 use crate::estimation::tuple_count::{Determinant, TupleCount};
 

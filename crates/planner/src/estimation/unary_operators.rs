@@ -4,7 +4,7 @@ use cutwise_algebra::{Plan, Window, WindowFunction, convert_to_float};
 use cutwise_expression::{ArrayFunction, Expr, Function, ZonedFunction};
 use cutwise_types::Value;
 
-use crate::candidate::compute_hash;
+use crate::alternative::compute_hash;
 use crate::estimation::profile::{ColumnEstimate, ColumnProfile, Profile};
 use crate::estimation::tuple_count::Determinant;
 

@@ -15,7 +15,7 @@ use cutwise_expression::{
 };
 use cutwise_types::{DataType, Error, Result, SqlState};
 
-use crate::candidate::Candidates;
+use crate::alternative::PlanAlternatives;
 use crate::hypergraph::{AtomSet, Hypergraph};
 use crate::output::simplify::find_definition;
 use crate::planner::Planner;
@@ -241,7 +241,7 @@ impl<'a> Block<'a> {
     pub fn weigh_variables(
         &self,
         variables: &[Vec<Field>],
-        atom_rows: &[Candidates],
+        atom_rows: &[PlanAlternatives],
     ) -> Vec<usize> {
         let count_bits = |field: &Field| {
             let profile = &atom_rows[self.get_atom(field.id)][0].profile;

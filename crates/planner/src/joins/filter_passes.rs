@@ -12,7 +12,7 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::Result;
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::hypergraph::{AtomSet, Hypergraph, JoinTree};
 use crate::joins::block::{Block, is_join_tree};
 use crate::output::simplify::find_definition;
@@ -23,23 +23,23 @@ use crate::strategies::key_filter::{apply_key_filter, is_selective, prepare_semi
 const BENEFIT_SHARES: [f64; 4] = [0.0, 0.03, 0.3, 3.0];
 
 /// Plans the rows of an atom from a replacement for its plan.
-pub type AtomPlanner<'a> = &'a dyn Fn(usize, &Plan) -> Result<Candidates>;
+pub type AtomPlanner<'a> = &'a dyn Fn(usize, &Plan) -> Result<PlanAlternatives>;
 
 pub struct FilterPasses<'a> {
     block: &'a Block<'a>,
     /// The unfiltered rows of each atom, shared.
-    atom_rows: &'a [Candidates],
+    atom_rows: &'a [PlanAlternatives],
     plan_atom: AtomPlanner<'a>,
     /// The block's variables, with the keys of its dependent atoms.
     classes: Vec<Vec<Field>>,
     /// The variants of an atom, by the atoms that may filter it.
-    variants: BTreeMap<(usize, AtomSet), Candidates>,
+    variants: BTreeMap<(usize, AtomSet), PlanAlternatives>,
 }
 
 impl<'a> FilterPasses<'a> {
     pub fn new(
         block: &'a Block<'a>,
-        atom_rows: &'a [Candidates],
+        atom_rows: &'a [PlanAlternatives],
         plan_atom: AtomPlanner<'a>,
     ) -> Self {
         let mut classes = block.variables.clone();
@@ -57,7 +57,7 @@ impl<'a> FilterPasses<'a> {
     }
 
     /// Lists subsets of the rows of `atom` that have every row that affects the block's result.
-    pub fn list_variants(&mut self, atom: usize) -> Result<Candidates> {
+    pub fn list_variants(&mut self, atom: usize) -> Result<PlanAlternatives> {
         let block = self.block;
         // Each row of the result has a match in these atoms.
         let required_atoms = block.atoms.iter().positions(|atom| {
@@ -72,7 +72,7 @@ impl<'a> FilterPasses<'a> {
         self.filter_by_subtree(&hypergraph.build_join_tree(atom), atom)
     }
 
-    fn filter_by_subtree(&mut self, tree: &JoinTree, atom: usize) -> Result<Candidates> {
+    fn filter_by_subtree(&mut self, tree: &JoinTree, atom: usize) -> Result<PlanAlternatives> {
         let planner = self.block.planner;
         let subtree = (atom, tree.collect_subtree(atom));
         if let Some(variants) = self.variants.get(&subtree) {
@@ -84,7 +84,7 @@ impl<'a> FilterPasses<'a> {
             let keys = self.list_keys(atom, child);
             if !keys.is_empty() && planner.has_search_budget() {
                 let sources = self.filter_by_subtree(tree, child)?;
-                let get_share = |source: &Rc<Candidate>| {
+                let get_share = |source: &Rc<PlanAlternative>| {
                     let key_match = rows.profile.match_keys(&source.profile, &keys, JoinKind::Semi);
                     key_match.get_matched_share(0)
                 };
@@ -108,11 +108,11 @@ impl<'a> FilterPasses<'a> {
             }
             variants = self.select_variants(variants, &rows);
         }
-        let share = |variant: Rc<Candidate>| match Rc::ptr_eq(&variant, &rows) {
+        let share = |variant: Rc<PlanAlternative>| match Rc::ptr_eq(&variant, &rows) {
             true => variant,
             false => planner.share_rows(&variant),
         };
-        let variants: Candidates = variants.into_iter().map(share).collect();
+        let variants: PlanAlternatives = variants.into_iter().map(share).collect();
         self.variants.insert(subtree, variants.clone());
         Ok(variants)
     }
@@ -126,14 +126,18 @@ impl<'a> FilterPasses<'a> {
         self.classes.iter().filter_map(create_key).collect()
     }
 
-    fn select_variants(&self, mut variants: Candidates, unfiltered: &Rc<Candidate>) -> Candidates {
+    fn select_variants(
+        &self,
+        mut variants: PlanAlternatives,
+        unfiltered: &Rc<PlanAlternative>,
+    ) -> PlanAlternatives {
         let planner = self.block.planner;
         variants.retain(|variant| {
             Rc::ptr_eq(variant, unfiltered) || planner.may_improve(&variant.cost, &[variant])
         });
         let row_seconds = planner.get_best_score() / unfiltered.profile.row_count;
         let find_best = |share: f64| {
-            let get_score = |variant: &Candidate| {
+            let get_score = |variant: &PlanAlternative| {
                 variant.cost.get_score() + share * row_seconds * variant.profile.row_count
             };
             (variants.iter())
@@ -147,9 +151,9 @@ impl<'a> FilterPasses<'a> {
     fn filter_subquery(
         &self,
         atom: usize,
-        source: &Rc<Candidate>,
+        source: &Rc<PlanAlternative>,
         keys: &[JoinKey],
-    ) -> Result<Candidates> {
+    ) -> Result<PlanAlternatives> {
         let (planner, plan) = (self.block.planner, self.block.atoms[atom].plan);
         if !benefits_from_pushdown(plan) || has_limit(plan) || !planner.has_search_budget() {
             return Ok(Vec::new());

@@ -56,7 +56,7 @@ pub fn enumerate_joins<'a>(
         }
         return enumerator;
     }
-    let is_exhaustive = block.planner.policy.keeps_all_candidates()
+    let is_exhaustive = block.planner.policy.keeps_all_alternatives()
         && block.atoms.len() <= MAX_EXHAUSTIVE_ATOM_COUNT;
     if is_exhaustive || block.atoms.len() <= MAX_COMPLETE_ATOM_COUNT {
         enumerator.add_connected_joins();

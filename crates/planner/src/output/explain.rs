@@ -9,7 +9,7 @@ use cutwise_topology::{Route, Tree};
 use cutwise_types::{NodeSet, TableId};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, compute_hash};
+use crate::alternative::{PlanAlternative, compute_hash};
 use crate::hypergraph::{AtomSet, Decomposition, Hypergraph, JoinTree};
 use crate::joins::block::Block;
 use crate::output::column_names::ColumnNames;
@@ -90,9 +90,9 @@ impl EdgeCollector<'_> {
     }
 }
 
-pub fn list_decompositions(candidate: &Candidate) -> Vec<MappedDecomposition> {
+pub fn list_decompositions(alternative: &PlanAlternative) -> Vec<MappedDecomposition> {
     // A scalar or `EXISTS` subquery in the select list is a block without variables.
-    let own = candidate.trace.iter().filter(|trace| !trace.description.variables.is_empty());
+    let own = alternative.trace.iter().filter(|trace| !trace.description.variables.is_empty());
     let own = own.map(|trace| {
         let hypergraph = &trace.description.hypergraph;
         let mut collector =
@@ -112,7 +112,7 @@ pub fn list_decompositions(candidate: &Candidate) -> Vec<MappedDecomposition> {
         }
     });
     // A recursive step occurs several times in one plan.
-    let nested = candidate.inputs.iter().flat_map(|input| list_decompositions(input));
+    let nested = alternative.inputs.iter().flat_map(|input| list_decompositions(input));
     own.chain(nested).unique_by(|mapped| mapped.description.variables.clone()).collect()
 }
 

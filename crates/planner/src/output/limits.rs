@@ -6,7 +6,7 @@ use std::time::Duration;
 use cutwise_algebra::{Plan, SizeLimit};
 use cutwise_types::{Error, Result, SqlState};
 
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 use crate::cost::Cost;
 use crate::cost::network::Transfer;
 use crate::output::routing::{RoutedExchange, RoutedPlan, find_bottleneck};
@@ -38,7 +38,7 @@ pub fn choose_size_limit(
     plan_cost: Cost,
     operator: &Plan,
     transfer: &Transfer,
-    input: &Candidate,
+    input: &PlanAlternative,
     is_packed: bool,
 ) -> Result<SizeLimit> {
     let tolerated_seconds = compute_tolerated_seconds(plan_cost);
@@ -101,7 +101,7 @@ pub fn choose_size_limit(
 /// Returns the most CPU time that a join of `root`, lowered to `plan`, may take on one rank.
 pub fn choose_max_join_time(
     planner: &Planner,
-    root: &Candidate,
+    root: &PlanAlternative,
     plan: &Plan,
 ) -> Result<Option<Duration>> {
     let stops_join = |plan: &Plan| matches!(plan, Plan::Sort { input, limit: Some(_), .. } if streams_join(input));

@@ -1,4 +1,4 @@
-//! Turns the chosen candidate into a distributed plan and its explanation.
+//! Turns the chosen alternative into a distributed plan and its explanation.
 
 pub mod column_names;
 pub mod explain;

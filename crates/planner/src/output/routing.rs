@@ -1,4 +1,4 @@
-//! Turns the chosen candidate into a distributed plan: builds its routes and checks the time budget.
+//! Turns the chosen alternative into a distributed plan: builds its routes and checks the time budget.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use cutwise_algebra::{DistributedPlan, ExchangeKind, Join, Plan, RouteIndex, Siz
 use cutwise_topology::{Cut, Direction, Route};
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 
-use crate::candidate::{Candidate, compute_hash};
+use crate::alternative::{PlanAlternative, compute_hash};
 use crate::cost::Cost;
 use crate::cost::network::{Collective, Transfer};
 use crate::output::column_names::ColumnNames;
@@ -69,7 +69,11 @@ pub fn check_reachability(planner: &Planner, homes: &NodeSet) -> Result<()> {
 }
 
 /// `root` must be on the coordinator.
-pub fn route_plan(planner: &Planner, root: &Candidate, homes: &NodeSet) -> Result<RoutedPlan> {
+pub fn route_plan(
+    planner: &Planner,
+    root: &PlanAlternative,
+    homes: &NodeSet,
+) -> Result<RoutedPlan> {
     let control_route = Route { trees: Vec::new() };
     let mut router = Router {
         planner,
@@ -79,7 +83,7 @@ pub fn route_plan(planner: &Planner, root: &Candidate, homes: &NodeSet) -> Resul
         exchanges: Vec::new(),
         estimates: BTreeMap::new(),
     };
-    let root = router.lower_candidate(root, &planner.coordinator_nodes)?;
+    let root = router.lower_alternative(root, &planner.coordinator_nodes)?;
     let Router { participants, mut routes, exchanges, estimates, .. } = router;
     let trees = routes.iter().flat_map(|route| &route.trees);
     let members =
@@ -124,22 +128,26 @@ pub fn find_bottleneck(planner: &Planner, exchange: &RoutedExchange) -> (Cut, f6
 }
 
 impl Router<'_> {
-    fn lower_candidate(&mut self, candidate: &Candidate, active_nodes: &NodeSet) -> Result<Plan> {
-        let mut plan = candidate.operator.clone();
-        let mut input_nodes = &*candidate.nodes;
-        if let (Some(transfer), Some(input)) = (&candidate.transfer, candidate.inputs.first()) {
+    fn lower_alternative(
+        &mut self,
+        alternative: &PlanAlternative,
+        active_nodes: &NodeSet,
+    ) -> Result<Plan> {
+        let mut plan = alternative.operator.clone();
+        let mut input_nodes = &*alternative.nodes;
+        if let (Some(transfer), Some(input)) = (&alternative.transfer, alternative.inputs.first()) {
             input_nodes = &input.nodes;
-            let route_index = self.add_exchange(transfer, input, &candidate.nodes)?;
+            let route_index = self.add_exchange(transfer, input, &alternative.nodes)?;
             let is_packed = self.routes[route_index].trees.len() > 1;
             let limit =
                 choose_size_limit(self.planner, self.plan_cost, &plan, transfer, input, is_packed)?;
             fill_transfer(&mut plan, limit, input, route_index);
         }
         let first_input_index = self.exchanges.len();
-        for (child, input) in plan.list_children_mut().into_iter().zip(&candidate.inputs) {
-            *child = self.lower_candidate(input, input_nodes)?;
+        for (child, input) in plan.list_children_mut().into_iter().zip(&alternative.inputs) {
+            *child = self.lower_alternative(input, input_nodes)?;
         }
-        if let Plan::Join(join) = &candidate.operator {
+        if let Plan::Join(join) = &alternative.operator {
             for exchange in &mut self.exchanges[first_input_index..] {
                 exchange.join.get_or_insert_with(|| Join::clone(join));
             }
@@ -147,22 +155,22 @@ impl Router<'_> {
         let plan = simplify_operator(plan);
         if self.planner.context.needs_explanation {
             let input_seconds: f64 =
-                candidate.inputs.iter().map(|input| input.cost.compute_seconds).sum();
+                alternative.inputs.iter().map(|input| input.cost.compute_seconds).sum();
             self.estimates.entry(compute_hash(&plan)).or_insert(OperatorEstimate {
-                row_count: candidate.profile.row_count,
-                cpu_seconds: (candidate.cost.compute_seconds - input_seconds).max(0.0),
+                row_count: alternative.profile.row_count,
+                cpu_seconds: (alternative.cost.compute_seconds - input_seconds).max(0.0),
             });
         }
-        if *candidate.nodes == *active_nodes {
+        if *alternative.nodes == *active_nodes {
             return Ok(plan);
         }
-        Ok(Plan::At { nodes: NodeSet::clone(&candidate.nodes), input: Box::new(plan) })
+        Ok(Plan::At { nodes: NodeSet::clone(&alternative.nodes), input: Box::new(plan) })
     }
 
     fn add_exchange(
         &mut self,
         transfer: &Transfer,
-        input: &Candidate,
+        input: &PlanAlternative,
         receivers: &NodeSet,
     ) -> Result<RouteIndex> {
         let mut exchange = RoutedExchange {
@@ -228,7 +236,12 @@ impl Router<'_> {
     }
 }
 
-fn fill_transfer(plan: &mut Plan, limit: SizeLimit, input: &Candidate, route_index: RouteIndex) {
+fn fill_transfer(
+    plan: &mut Plan,
+    limit: SizeLimit,
+    input: &PlanAlternative,
+    route_index: RouteIndex,
+) {
     match plan {
         Plan::Exchange(exchange) => {
             exchange.limit = limit;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use cutwise_types::{NodeId, NodeSet};
 
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 
 #[derive(PartialEq)]
 pub enum Receivers {
@@ -16,20 +16,20 @@ pub enum Receivers {
 
 struct Entry {
     /// Keeps the entry's key from being reused.
-    _input: Rc<Candidate>,
-    exchanges: Vec<(Receivers, Rc<Candidate>)>,
+    _input: Rc<PlanAlternative>,
+    exchanges: Vec<(Receivers, Rc<PlanAlternative>)>,
 }
 
 #[derive(Default)]
-pub struct ExchangeCache(RefCell<HashMap<*const Candidate, Entry>>);
+pub struct ExchangeCache(RefCell<HashMap<*const PlanAlternative, Entry>>);
 
 impl ExchangeCache {
     pub fn get_or_create(
         &self,
-        input: &Rc<Candidate>,
+        input: &Rc<PlanAlternative>,
         receivers: Receivers,
-        create_exchange: impl FnOnce() -> Rc<Candidate>,
-    ) -> Rc<Candidate> {
+        create_exchange: impl FnOnce() -> Rc<PlanAlternative>,
+    ) -> Rc<PlanAlternative> {
         if let Some(entry) = self.0.borrow().get(&Rc::as_ptr(input))
             && let Some((_, exchange)) = entry.exchanges.iter().find(|pair| pair.0 == receivers)
         {

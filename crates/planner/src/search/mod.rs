@@ -1,4 +1,4 @@
-//! Decides how much to search, and which candidates to keep.
+//! Decides how much to search, and which alternatives to keep.
 //!
 //! The first pass is narrow. Each wider pass runs only if the best plan so far is slow enough to
 //! repay it, and drops every sub-plan that alone costs more than that plan.
@@ -13,12 +13,12 @@ use std::rc::Rc;
 use cutwise_algebra::Plan;
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 use crate::common_subplans::share_common_subplans;
 use crate::cost::Cost;
 use crate::planner::Planner;
 use crate::search::exchange_cache::ExchangeCache;
-use crate::search::policy::MAX_CANDIDATE_COUNT;
+use crate::search::policy::MAX_ALTERNATIVE_COUNT;
 
 /// The share of a plan's time above one round trip that may be spent on improving it.
 const SEARCH_TIME_SHARE: f64 = 0.125;
@@ -27,9 +27,9 @@ const FRONTIER_WIDTHS: [usize; 3] = [0, 3, 12];
 
 #[derive(Default)]
 pub struct SearchState {
-    candidate_count: Cell<usize>,
-    /// Optional alternatives are tried while `candidate_count` is below this.
-    candidate_budget: usize,
+    alternative_count: Cell<usize>,
+    /// Optional alternatives are tried while `alternative_count` is below this.
+    alternative_budget: usize,
     /// The score of the best plan of the earlier passes.
     best_score: Option<f64>,
     /// How many sets of atoms of each size are joined with all their neighbours.
@@ -43,15 +43,15 @@ pub struct SearchState {
 }
 
 impl SearchState {
-    pub fn count_candidate(&self) {
-        self.candidate_count.update(|count| count + 1);
+    pub fn count_alternative(&self) {
+        self.alternative_count.update(|count| count + 1);
     }
 }
 
 impl Planner<'_> {
     /// Returns the cheapest plan that has the rows of `plan`, which scans `homes`, on the coordinator.
-    pub fn search_plans(&mut self, plan: &Plan, homes: &NodeSet) -> Result<Rc<Candidate>> {
-        self.search.candidate_budget = self.policy.get_first_pass_budget();
+    pub fn search_plans(&mut self, plan: &Plan, homes: &NodeSet) -> Result<Rc<PlanAlternative>> {
+        self.search.alternative_budget = self.policy.get_first_pass_budget();
         let span = self.network.get_span(self.context.coordinator, &Rc::new(homes.clone()));
         let shared_form = share_common_subplans(plan, &self.names);
         let mut best = self.run_pass(plan, shared_form.as_ref())?;
@@ -59,9 +59,9 @@ impl Planner<'_> {
             let score = best.cost.get_score();
             let search_seconds = SEARCH_TIME_SHARE * (score - 2.0 * span.latency_seconds);
             let search = &mut self.search;
-            search.candidate_budget = self.policy.get_later_pass_budget(search_seconds);
+            search.alternative_budget = self.policy.get_later_pass_budget(search_seconds);
             let has_untried_joins = search.has_untried_joins.take();
-            if search.candidate_budget < 2 * search.candidate_count.get()
+            if search.alternative_budget < 2 * search.alternative_count.get()
                 || frontier_width > 0 && !has_untried_joins
             {
                 break;
@@ -75,22 +75,22 @@ impl Planner<'_> {
         Ok(best)
     }
 
-    fn run_pass(&self, plan: &Plan, shared_form: Option<&Plan>) -> Result<Rc<Candidate>> {
-        let mut candidates = Vec::new();
+    fn run_pass(&self, plan: &Plan, shared_form: Option<&Plan>) -> Result<Rc<PlanAlternative>> {
+        let mut alternatives = Vec::new();
         if let Some(shared_form) = shared_form.filter(|_| self.has_search_budget()) {
-            candidates = self.distribute_plan(shared_form)?;
+            alternatives = self.distribute_plan(shared_form)?;
         }
-        candidates.extend(self.distribute_plan(plan)?);
-        self.gather_cheapest(&candidates)
+        alternatives.extend(self.distribute_plan(plan)?);
+        self.gather_cheapest(&alternatives)
     }
 
     /// Fails if the query was cancelled, or its search is too large.
     pub fn check_limits(&self) -> Result<()> {
-        if self.search.candidate_count.get() > MAX_CANDIDATE_COUNT
-            && !self.policy.keeps_all_candidates()
+        if self.search.alternative_count.get() > MAX_ALTERNATIVE_COUNT
+            && !self.policy.keeps_all_alternatives()
         {
             let message = format!(
-                "planning the query exceeds the limit of {MAX_CANDIDATE_COUNT} candidate sub-plans"
+                "planning the query exceeds the limit of {MAX_ALTERNATIVE_COUNT} alternative sub-plans"
             );
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
@@ -99,7 +99,7 @@ impl Planner<'_> {
 
     /// Whether to try alternatives that only a slow query needs.
     pub fn has_search_budget(&self) -> bool {
-        self.search.candidate_count.get() < self.search.candidate_budget
+        self.search.alternative_count.get() < self.search.alternative_budget
     }
 
     pub fn get_best_score(&self) -> f64 {
@@ -108,8 +108,8 @@ impl Planner<'_> {
 
     /// Whether `inputs`, which together have `cost`, can be part of a better plan than the best so far.
     /// Their rows have yet to reach the coordinator.
-    pub fn may_improve(&self, cost: &Cost, inputs: &[&Candidate]) -> bool {
-        let get_arrival_seconds = |input: &&Candidate| {
+    pub fn may_improve(&self, cost: &Cost, inputs: &[&PlanAlternative]) -> bool {
+        let get_arrival_seconds = |input: &&PlanAlternative| {
             let span = self.network.get_span(self.context.coordinator, &input.nodes);
             input.cost.latency_seconds + span.latency_seconds
         };

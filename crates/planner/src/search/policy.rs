@@ -3,15 +3,15 @@
 use std::hash::Hash;
 
 use crate::PlannerOptions;
-use crate::candidate::compute_hash;
+use crate::alternative::compute_hash;
 
 /// Bounds the search to some seconds and some hundred megabytes.
-pub const MAX_CANDIDATE_COUNT: usize = 2_000_000;
-/// No optional alternative is tried after this many candidates.
-const MAX_OPTIONAL_CANDIDATE_COUNT: usize = 300_000;
-const PERTURBED_CANDIDATE_COUNT: usize = 5_000;
-/// The CPU time of the search for each candidate.
-const CANDIDATE_SECONDS: f64 = 3e-6;
+pub const MAX_ALTERNATIVE_COUNT: usize = 2_000_000;
+/// No optional alternative is tried after this many alternatives.
+const MAX_OPTIONAL_ALTERNATIVE_COUNT: usize = 300_000;
+const PERTURBED_ALTERNATIVE_COUNT: usize = 5_000;
+/// The CPU time of the search for each alternative.
+const ALTERNATIVE_SECONDS: f64 = 3e-6;
 
 #[derive(Clone, Copy)]
 pub enum SearchPolicy {
@@ -33,23 +33,23 @@ impl SearchPolicy {
         }
     }
 
-    /// Returns the number of candidates up to which the first pass tries optional alternatives.
+    /// Returns the number of alternatives up to which the first pass tries optional alternatives.
     pub fn get_first_pass_budget(self) -> usize {
-        if self.make_choice(false, ()) { PERTURBED_CANDIDATE_COUNT } else { 0 }
+        if self.make_choice(false, ()) { PERTURBED_ALTERNATIVE_COUNT } else { 0 }
     }
 
     /// As [`Self::get_first_pass_budget`], for a search that may take `search_seconds`.
     pub fn get_later_pass_budget(self, search_seconds: f64) -> usize {
         match self {
             Self::CostBased => {
-                MAX_OPTIONAL_CANDIDATE_COUNT.min((search_seconds / CANDIDATE_SECONDS) as usize)
+                MAX_OPTIONAL_ALTERNATIVE_COUNT.min((search_seconds / ALTERNATIVE_SECONDS) as usize)
             }
             Self::Exhaustive => usize::MAX,
             Self::Perturbed { .. } => 0,
         }
     }
 
-    pub fn keeps_all_candidates(self) -> bool {
+    pub fn keeps_all_alternatives(self) -> bool {
         matches!(self, Self::Exhaustive)
     }
 

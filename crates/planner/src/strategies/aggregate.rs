@@ -10,7 +10,7 @@ use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Result};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::joins::block::is_join_tree;
 use crate::joins::block_search::{PartialAggregate, plan_partial_aggregate, plan_row_set};
 use crate::joins::measure::coalesce_count;
@@ -61,21 +61,21 @@ pub fn list_key_fields(group_by: &[(ColumnId, Expr)]) -> Vec<Field> {
     group_by.iter().map(|(id, key)| Field::new(*id, key.get_type().clone())).collect()
 }
 
-pub fn plan_aggregate(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
-    let mut candidates = Vec::new();
+pub fn plan_aggregate(planner: &Planner, aggregate: &Aggregate) -> Result<PlanAlternatives> {
+    let mut alternatives = Vec::new();
     if planner.has_search_budget()
         && let Some(plan) = defer_unmatched_groups(planner, aggregate)
     {
-        candidates = planner.distribute_plan(&plan)?;
+        alternatives = planner.distribute_plan(&plan)?;
     }
-    candidates.extend(plan_calls(planner, aggregate)?);
+    alternatives.extend(plan_calls(planner, aggregate)?);
     if let Some(rewritten) = aggregate_weighted_rows(planner, aggregate) {
-        candidates.extend(planner.distribute_plan(&rewritten)?);
+        alternatives.extend(planner.distribute_plan(&rewritten)?);
     }
-    Ok(candidates)
+    Ok(alternatives)
 }
 
-fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
+fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<PlanAlternatives> {
     let (mergeable, holistic): (Vec<_>, Vec<_>) =
         aggregate.calls.iter().cloned().partition(|(_, call)| call.is_mergeable());
     if holistic.is_empty() {
@@ -95,7 +95,7 @@ fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
             input.aggregate(aggregate.group_by.clone(), aggregate.calls.clone())
         });
     }
-    let mut candidates = Vec::new();
+    let mut alternatives = Vec::new();
     if planner.has_search_budget()
         && holistic.iter().all(|(_, call)| call.is_distinct)
         && !matches!(aggregate.input, Plan::Reference { .. })
@@ -107,7 +107,7 @@ fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
             holistic.clone(),
             mergeable.clone(),
         );
-        candidates = plan_joint_histogram(planner, &aggregate.input, stages)?;
+        alternatives = plan_joint_histogram(planner, &aggregate.input, stages)?;
     }
     let mut mergeable = Some(mergeable);
     let stages = values.iter().unique().map(|value| {
@@ -122,8 +122,8 @@ fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
         .unwrap_or_default();
     let results = aggregate.calls.iter().map(|(id, call)| Field::new(*id, call.data_type.clone()));
     let joined = joined.select_fields(keys.iter().cloned().chain(results).collect());
-    candidates.extend(planner.distribute_plan(&joined)?);
-    Ok(candidates)
+    alternatives.extend(planner.distribute_plan(&joined)?);
+    Ok(alternatives)
 }
 
 /// Evaluates `input` once for several `DISTINCT` calls. Each node keeps its distinct combinations of
@@ -132,12 +132,12 @@ fn plan_joint_histogram(
     planner: &Planner,
     input: &Plan,
     stages: HistogramStages,
-) -> Result<Candidates> {
+) -> Result<PlanAlternatives> {
     let partials = plan_partial_aggregate(planner, input, &stages.inner_keys, &stages.inner_calls)?;
     // Duplicates on other nodes matter only to the results of mergeable calls.
     let value = match stages.inner_calls.is_empty() {
-        true => partials[0].candidate.clone(),
-        false => planner.prune_candidates(merge_groups(planner, &partials[0])).swap_remove(0),
+        true => partials[0].alternative.clone(),
+        false => planner.prune_alternatives(merge_groups(planner, &partials[0])).swap_remove(0),
     };
     planner.distribute_over_rows(&value, |input| {
         input.aggregate(stages.outer_keys, stages.outer_calls).project(stages.results)
@@ -145,15 +145,18 @@ fn plan_joint_histogram(
 }
 
 /// Lists the ways to merge the partial rows of each group, and compute the results.
-pub fn merge_groups(planner: &Planner, partial: &PartialAggregate) -> Candidates {
-    let finish = |merged: Rc<Candidate>| {
+pub fn merge_groups(planner: &Planner, partial: &PartialAggregate) -> PlanAlternatives {
+    let finish = |merged: Rc<PlanAlternative>| {
         let lineage = merged.lineage.wrapping_add(compute_hash("merged"));
-        let merged =
-            Candidate { lineage, combine: Combine::Concatenate, ..Rc::unwrap_or_clone(merged) };
+        let merged = PlanAlternative {
+            lineage,
+            combine: Combine::Concatenate,
+            ..Rc::unwrap_or_clone(merged)
+        };
         planner.apply_project(&planner.estimator.apply_feedback(merged), partial.results.clone())
     };
     planner
-        .colocate_rows(&partial.candidate, &partial.candidate.list_merge_keys())
+        .colocate_rows(&partial.alternative, &partial.alternative.list_merge_keys())
         .into_iter()
         .map(finish)
         .collect()
@@ -166,7 +169,7 @@ fn plan_holistic_calls(
     value: &Expr,
     holistic: Vec<NamedCall>,
     mergeable: Vec<NamedCall>,
-) -> Result<Candidates> {
+) -> Result<PlanAlternatives> {
     let build_stages = |value: &Expr| {
         build_histogram_stages(
             planner,
@@ -178,11 +181,11 @@ fn plan_holistic_calls(
     };
     let stages = build_stages(value);
     let histogram = aggregate.input.clone().aggregate(stages.inner_keys, stages.inner_calls);
-    let mut candidates = planner.distribute_plan(
+    let mut alternatives = planner.distribute_plan(
         &histogram.aggregate(stages.outer_keys, stages.outer_calls).project(stages.results),
     )?;
     if !holistic.iter().all(|(_, call)| takes_multiplicity(call)) {
-        return Ok(candidates);
+        return Ok(alternatives);
     }
     let input = planner.distribute_plan(&aggregate.input)?.swap_remove(0);
     let keys = aggregate.group_by.iter().map(|(_, key)| key.clone()).collect_vec();
@@ -190,22 +193,22 @@ fn plan_holistic_calls(
     if input.is_partitioned_by(&keys) && !keys.is_empty() {
         let operator =
             Plan::default().aggregate(aggregate.group_by.clone(), aggregate.calls.clone());
-        candidates.push(planner.apply_operator(operator, &input));
+        alternatives.push(planner.apply_operator(operator, &input));
     }
     let calls = || holistic.iter().map(|(_, call)| call);
     if let Some((rows, clamped)) = narrow_percentiles(planner, &input, &keys, value, None, calls())
     {
         let stages = build_stages(&clamped.to_expr());
-        let candidate = planner.aggregate_partially(
+        let alternative = planner.aggregate_partially(
             &rows,
             stages.inner_keys.clone(),
             stages.inner_calls.clone(),
         );
-        let results = pass_fields(candidate.profile.list_fields());
-        candidates.retain(|_| !planner.policy.forces_multi_round_strategies());
-        candidates.extend(finish_histogram(
+        let results = pass_fields(alternative.profile.list_fields());
+        alternatives.retain(|_| !planner.policy.forces_multi_round_strategies());
+        alternatives.extend(finish_histogram(
             planner,
-            &PartialAggregate { candidate, results },
+            &PartialAggregate { alternative, results },
             &stages,
         ));
     }
@@ -218,14 +221,14 @@ fn plan_holistic_calls(
             &stages.inner_keys,
             &stages.inner_calls,
         )?;
-        let fragmented = partials.into_iter().find(|partial| partial.candidate.nodes.len() > 1);
+        let fragmented = partials.into_iter().find(|partial| partial.alternative.nodes.len() > 1);
         if let Some(partial) =
             fragmented.and_then(|partial| narrow_histogram(planner, partial, calls()))
         {
-            candidates.extend(finish_histogram(planner, &partial, &stages));
+            alternatives.extend(finish_histogram(planner, &partial, &stages));
         }
     }
-    Ok(candidates)
+    Ok(alternatives)
 }
 
 /// Merges those values, the last key of `partial`, that no percentile of `calls` depends on.
@@ -234,15 +237,21 @@ fn narrow_histogram<'a>(
     partial: PartialAggregate,
     calls: impl Iterator<Item = &'a AggregateCall>,
 ) -> Option<PartialAggregate> {
-    let Combine::Merge { key_count, functions } = &partial.candidate.combine else { return None };
-    let mut keys = partial.candidate.list_merge_keys();
+    let Combine::Merge { key_count, functions } = &partial.alternative.combine else { return None };
+    let mut keys = partial.alternative.list_merge_keys();
     let (value, (_, multiplicity)) = (keys.pop()?, &partial.results[*key_count]);
-    let (rows, clamped) =
-        narrow_percentiles(planner, &partial.candidate, &keys, &value, Some(multiplicity), calls)?;
-    let (mut group_by, merges) = build_merge(partial.candidate.profile.list_fields(), functions);
+    let (rows, clamped) = narrow_percentiles(
+        planner,
+        &partial.alternative,
+        &keys,
+        &value,
+        Some(multiplicity),
+        calls,
+    )?;
+    let (mut group_by, merges) = build_merge(partial.alternative.profile.list_fields(), functions);
     group_by.last_mut()?.1 = clamped.to_expr();
     Some(PartialAggregate {
-        candidate: planner.aggregate_partially(&rows, group_by, merges),
+        alternative: planner.aggregate_partially(&rows, group_by, merges),
         ..partial
     })
 }
@@ -251,7 +260,7 @@ fn finish_histogram(
     planner: &Planner,
     partial: &PartialAggregate,
     stages: &HistogramStages,
-) -> Candidates {
+) -> PlanAlternatives {
     let keys = stages.outer_keys.iter().map(|(_, key)| key.clone()).collect_vec();
     let operator = Plan::default().aggregate(stages.outer_keys.clone(), stages.outer_calls.clone());
     let groups = planner.apply_to_partitions(&operator, &merge_groups(planner, partial), &keys);
@@ -259,7 +268,7 @@ fn finish_histogram(
 }
 
 /// Moves all rows of each group to one node.
-fn aggregate_whole_groups(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
+fn aggregate_whole_groups(planner: &Planner, aggregate: &Aggregate) -> Result<PlanAlternatives> {
     let Aggregate { input, group_by, calls, .. } = aggregate;
     let inputs = if calls.iter().all(|(_, call)| call.is_distinct || call.function.is_idempotent())
     {

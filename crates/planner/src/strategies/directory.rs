@@ -11,7 +11,7 @@ use cutwise_algebra::{
 use cutwise_expression::{Expr, Field, Function};
 use cutwise_types::{DataType, NodeSet};
 
-use crate::candidate::{Candidate, compute_hash};
+use crate::alternative::{PlanAlternative, compute_hash};
 use crate::estimation::profile::Profile;
 use crate::planner::Planner;
 use crate::strategies::join_placement::{create_join, has_large_message};
@@ -19,9 +19,9 @@ use crate::strategies::partitioning::Partitioner;
 
 pub struct Directory {
     /// The keys, and the index of each key's node. These rows are on one node.
-    entries: Rc<Candidate>,
+    entries: Rc<PlanAlternative>,
     /// The entries on every node that they may name.
-    copies: Rc<Candidate>,
+    copies: Rc<PlanAlternative>,
 }
 
 fn combine_integers(function: Function, left: Expr, right: Expr) -> Expr {
@@ -32,10 +32,10 @@ fn combine_integers(function: Function, left: Expr, right: Expr) -> Expr {
 /// discards rows with a NULL key. Returns `None` if the keys have no locality, or are too many.
 pub fn partition_by_directory(
     planner: &Planner,
-    input: &Rc<Candidate>,
+    input: &Rc<PlanAlternative>,
     keys: &[Expr],
     moves_nulls: bool,
-) -> Option<Rc<Candidate>> {
+) -> Option<Rc<PlanAlternative>> {
     if !planner.options.key_directory || !planner.has_search_budget() || input.nodes.len() == 1 {
         return None;
     }
@@ -58,7 +58,7 @@ pub fn partition_by_directory(
     let union = planner.create_union(copies.into(), &directory.entries.profile.list_fields());
     let mut profile = directory.entries.profile.clone();
     profile.clear_placement();
-    directory.copies = Rc::new(Candidate { profile, ..Rc::unwrap_or_clone(union) });
+    directory.copies = Rc::new(PlanAlternative { profile, ..Rc::unwrap_or_clone(union) });
     let profile = &mut Rc::make_mut(&mut rows).profile;
     profile.partition_keys = keys.iter().map(Expr::as_column).collect();
     profile.partitioner = Some(Partitioner::Directory(Rc::new(directory)));
@@ -71,9 +71,9 @@ pub fn partition_by_directory(
 /// all entries, and those of the keys with several voters and with one.
 fn elect_nodes(
     planner: &Planner,
-    input: &Rc<Candidate>,
+    input: &Rc<PlanAlternative>,
     keys: &[Expr],
-) -> (Rc<Candidate>, [Rc<Candidate>; 2]) {
+) -> (Rc<PlanAlternative>, [Rc<PlanAlternative>; 2]) {
     let fields: Vec<Field> =
         keys.iter().map(|key| planner.allocate_field(key.get_type().clone())).collect();
     let [count, vote, voter_count, winner] =
@@ -103,7 +103,7 @@ fn elect_nodes(
         -(1.0 - votes.profile.row_count / results.profile.row_count).min(0.0).exp_m1();
     let select_entries = |(comparison, share): (Function, f64)| {
         let predicate = Expr::predicate(comparison, vec![voter_count.to_expr(), Expr::bigint(1)]);
-        let mut part = planner.derive_candidate(Plan::default().filter(predicate), &results);
+        let mut part = planner.derive_alternative(Plan::default().filter(predicate), &results);
         part.profile = results.profile.clone();
         part.profile.sample_rows(share);
         part.lineage = compute_hash((part.lineage, comparison));
@@ -114,23 +114,23 @@ fn elect_nodes(
     (planner.apply_project(&results, columns), parts)
 }
 
-fn create_node_index(planner: &Planner, nodes: &Rc<NodeSet>) -> (Rc<Candidate>, Expr) {
+fn create_node_index(planner: &Planner, nodes: &Rc<NodeSet>) -> (Rc<PlanAlternative>, Expr) {
     let field = planner.allocate_field(DataType::BigInt);
     let profile = Profile::guess(std::slice::from_ref(&field), 1.0);
-    let candidate =
-        planner.create_candidate(Plan::NodeIndex(field.id), Vec::new(), nodes.clone(), profile);
-    (Rc::new(candidate), field.to_expr())
+    let alternative =
+        planner.create_alternative(Plan::NodeIndex(field.id), Vec::new(), nodes.clone(), profile);
+    (Rc::new(alternative), field.to_expr())
 }
 
 /// Moves each row whose key is in `directory` to that key's node. The other rows stay in their
 /// pipeline, as do rows with a NULL key unless `moves_nulls`.
 pub fn move_remote_rows(
     planner: &Planner,
-    input: &Rc<Candidate>,
+    input: &Rc<PlanAlternative>,
     keys: &[Expr],
     directory: &Directory,
     moves_nulls: bool,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let (input, fields) = (&planner.share_rows(input), input.profile.list_fields());
     let mut entry_fields = directory.entries.profile.list_fields();
     let receiver = entry_fields.remove(keys.len());
@@ -142,7 +142,7 @@ pub fn move_remote_rows(
     };
     let join_keys: Vec<_> = keys.iter().zip(&entry_fields).map(create_key).collect();
     let select_rows = |kind, profile| {
-        planner.create_join_candidate(
+        planner.create_join_alternative(
             &create_join(kind, join_keys.clone(), None),
             input,
             &foreign_entries,
@@ -166,7 +166,7 @@ pub fn move_remote_rows(
         .max(planner.estimator.find_observed_row_count(lineage, &profile));
     profile.sample_rows((remote_count / profile.row_count).min(1.0));
     profile.columns.extend(foreign_entries.profile.columns.iter().cloned());
-    let remote_rows = Rc::new(Candidate { lineage, ..select_rows(JoinKind::Inner, profile) });
+    let remote_rows = Rc::new(PlanAlternative { lineage, ..select_rows(JoinKind::Inner, profile) });
     let remote_rows =
         planner.select_fields(&remote_rows, [fields.clone(), vec![receiver.clone()]].concat());
     let received_rows = send_to_nodes(planner, &remote_rows, receiver.to_expr(), receivers);
@@ -187,7 +187,7 @@ fn select_foreign_entries(
     directory: &Directory,
     receiver: &Field,
     nodes: &Rc<NodeSet>,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let entries = match nodes.is_subset(&directory.copies.nodes)
         && 2 * nodes.len() > directory.copies.nodes.len()
     {
@@ -202,10 +202,10 @@ fn select_foreign_entries(
 
 fn send_to_nodes(
     planner: &Planner,
-    input: &Rc<Candidate>,
+    input: &Rc<PlanAlternative>,
     receiver: Expr,
     receivers: &Rc<NodeSet>,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let message_count = input.profile.row_count.min((input.nodes.len() * receivers.len()) as f64);
     let mut transfer = planner.price_routed_rows(input, receivers, message_count);
     // The receivers learn their senders by a pass up and down the central tree.

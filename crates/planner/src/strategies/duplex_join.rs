@@ -10,7 +10,7 @@ use cutwise_algebra::{Join, JoinKey, Plan};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::{DataType, NodeId};
 
-use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::estimation::profile::UNIQUE_RATIO;
 use crate::planner::Planner;
 use crate::strategies::join_placement::has_large_message;
@@ -52,9 +52,9 @@ impl KeyPartition {
 pub fn join_at_both_homes(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Candidates {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
     let Some((key, partitions)) = divide_keys(planner, join, left, right) else {
         return Vec::new();
     };
@@ -77,10 +77,10 @@ pub fn join_at_both_homes(
 fn divide_keys<'j>(
     planner: &Planner,
     join: &'j Join,
-    left: &Candidate,
-    right: &Candidate,
+    left: &PlanAlternative,
+    right: &PlanAlternative,
 ) -> Option<(&'j JoinKey, [(KeyPartition, NodeId); 2])> {
-    let measure_input = |input: &Candidate| {
+    let measure_input = |input: &PlanAlternative| {
         let (home, size) = (input.get_only_node()?, planner.estimator.estimate_message_size(input));
         // A partition does not inherit the measured size of its input's rows.
         let is_estimated = planner.estimator.find_observed_size(input).is_none();
@@ -117,13 +117,13 @@ fn divide_keys<'j>(
 
 fn gather_partition(
     planner: &Planner,
-    input: &Rc<Candidate>,
+    input: &Rc<PlanAlternative>,
     key: &Expr,
     partition: KeyPartition,
     home: NodeId,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let filter = Plan::default().filter(partition.build_predicate(key));
-    let mut rows = planner.derive_candidate(filter, input);
+    let mut rows = planner.derive_alternative(filter, input);
     rows.profile = input.profile.clone();
     rows.profile.row_count *= partition.get_share();
     rows.profile.known_row_count *= partition.get_share();

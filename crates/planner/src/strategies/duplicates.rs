@@ -8,7 +8,7 @@ use cutwise_algebra::{
 use cutwise_expression::{ArrayFunction, Expr, Field, Function};
 use cutwise_types::{DataType, Result};
 
-use crate::candidate::Candidates;
+use crate::alternative::PlanAlternatives;
 use crate::joins::block::is_join_tree;
 use crate::joins::block_search::plan_row_set;
 use crate::joins::equal_values::append_representation_keys;
@@ -32,7 +32,7 @@ pub fn plan_limited_copies(
     input: &Plan,
     copy_count: u64,
     order: Option<&[SortKey]>,
-) -> Result<Candidates> {
+) -> Result<PlanAlternatives> {
     if copy_count == 1 && is_join_tree(input, true) {
         let row_sets = plan_row_set(planner, input)?;
         return Ok(row_sets

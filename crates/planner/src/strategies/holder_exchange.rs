@@ -6,7 +6,7 @@ use cutwise_algebra::{ExchangeKind, JoinKey, KeySource};
 use cutwise_expression::Expr;
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::context::Setup;
 use crate::cost::cpu::estimate_indexing_seconds;
 use crate::cost::network::Transfer;
@@ -27,10 +27,10 @@ struct HolderCost {
 /// Lists the ways to copy each row of `right` to the nodes where `left` may have a match.
 pub fn send_to_holders(
     planner: &Planner,
-    left: &Candidate,
-    right: &Rc<Candidate>,
+    left: &PlanAlternative,
+    right: &Rc<PlanAlternative>,
     keys: &[JoinKey],
-) -> Candidates {
+) -> PlanAlternatives {
     let keys: Vec<_> = keys.iter().filter(|key| !key.nulls_equal).collect();
     let build_exchange = |keys: &[&JoinKey]| {
         let source = right.profile.find_key_source(keys.iter().map(|key| &key.right))?;
@@ -51,7 +51,11 @@ pub fn send_to_holders(
 }
 
 /// Lists the ways to combine the rows with equal `keys` on a node that holds some of those keys.
-pub fn send_to_owners(planner: &Planner, input: &Rc<Candidate>, keys: &[Expr]) -> Candidates {
+pub fn send_to_owners(
+    planner: &Planner,
+    input: &Rc<PlanAlternative>,
+    keys: &[Expr],
+) -> PlanAlternatives {
     let build_exchange = |keys: &[Expr]| {
         let source = input.profile.find_key_source(keys.iter())?;
         let cost = price_holder_exchange(planner, input, input, &source, &source)?;
@@ -81,8 +85,8 @@ pub fn send_to_owners(planner: &Planner, input: &Rc<Candidate>, keys: &[Expr]) -
 /// Returns `None` if the index is disabled, or cannot be built within the time budget.
 fn price_holder_exchange(
     planner: &Planner,
-    sender: &Candidate,
-    receiver: &Candidate,
+    sender: &PlanAlternative,
+    receiver: &PlanAlternative,
     source: &KeySource,
     target: &KeySource,
 ) -> Option<HolderCost> {

@@ -9,7 +9,7 @@ use cutwise_algebra::{Join, JoinKey, JoinKind, Plan};
 use cutwise_expression::{Expr, Function};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::planner::Planner;
 use crate::strategies::duplex_join::join_at_both_homes;
 use crate::strategies::holder_exchange::send_to_holders;
@@ -40,43 +40,43 @@ pub fn swap_sides(join: &Join) -> Join {
 pub fn join_at_left(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Candidates {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
     if !planner.options.placement_search {
         return Vec::new();
     }
-    let mut candidates = deliver_and_join(planner, join, left, right);
+    let mut alternatives = deliver_and_join(planner, join, left, right);
     let is_same_node = left.nodes.len() == 1 && left.nodes == right.nodes;
     if join.keys.is_empty() || is_same_node || !has_large_message(planner, right) {
-        return candidates;
+        return alternatives;
     }
     if left.nodes.len() > 1 {
-        candidates.extend(join_in_partitions(planner, join, left, right));
-        candidates.extend(join_union_inputs(planner, join, left, right));
+        alternatives.extend(join_in_partitions(planner, join, left, right));
+        alternatives.extend(join_union_inputs(planner, join, left, right));
     }
     if planner.options.lookup {
-        candidates.extend(join_by_lookup(planner, join, left, right));
-        candidates.extend(join_with_union_inputs(planner, join, left, right));
+        alternatives.extend(join_by_lookup(planner, join, left, right));
+        alternatives.extend(join_with_union_inputs(planner, join, left, right));
     }
     let keys = swap_sides(join).keys;
     if planner.options.semijoin_reduction && is_selective(planner, right, left, &keys) {
         // The keys of `left` go to the nodes of `right`, and only the matches come back.
         let left = planner.share_rows(left);
         for matches in apply_key_filter(planner, right, &left, &keys) {
-            candidates.extend(deliver_and_join(planner, join, &left, &matches));
+            alternatives.extend(deliver_and_join(planner, join, &left, &matches));
         }
     }
-    candidates
+    alternatives
 }
 
 /// Lists the joins in which the left rows move.
 pub fn join_elsewhere(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Candidates {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
     let wider = if left.nodes.len() >= right.nodes.len() { left } else { right };
     let join_at = |sink| {
         planner.apply_join(
@@ -97,10 +97,10 @@ pub fn join_elsewhere(
         .chain(planner.list_meeting_nodes(larger))
         .chain(homes)
         .unique();
-    let mut candidates: Candidates = sinks.map(join_at).collect();
-    candidates.extend(join_at_right(planner, join, left, right));
+    let mut alternatives: PlanAlternatives = sinks.map(join_at).collect();
+    alternatives.extend(join_at_right(planner, join, left, right));
     if planner.options.placement_search && planner.options.duplex_join {
-        candidates.extend(join_at_both_homes(planner, join, left, right));
+        alternatives.extend(join_at_both_homes(planner, join, left, right));
     }
     let can_shuffle =
         planner.options.placement_search && !join.keys.is_empty() && wider.nodes.len() > 1;
@@ -109,16 +109,16 @@ pub fn join_elsewhere(
         let (left_keys, right_keys): (Vec<_>, Vec<_>) =
             join.keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip();
         let left = planner.shuffle_rows(left, &left_keys, &receivers);
-        candidates.push(planner.apply_join(
+        alternatives.push(planner.apply_join(
             join,
             &left,
             &planner.shuffle_rows(right, &right_keys, &receivers),
         ));
     }
-    candidates
+    alternatives
 }
 
-pub fn has_large_message(planner: &Planner, input: &Candidate) -> bool {
+pub fn has_large_message(planner: &Planner, input: &PlanAlternative) -> bool {
     planner.policy.tries_all_strategies()
         || planner.estimator.estimate_message_size(input).combined_bytes
             > SMALL_MESSAGE_ROUNDS * planner.network.get_round_bytes()
@@ -127,9 +127,9 @@ pub fn has_large_message(planner: &Planner, input: &Candidate) -> bool {
 fn deliver_and_join(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Candidates {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
     let deliveries = deliver_matches(planner, join, left, right);
     deliveries.iter().map(|right| planner.apply_join(join, left, right)).collect()
 }
@@ -138,9 +138,9 @@ fn deliver_and_join(
 pub fn deliver_matches(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Candidates {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
     let is_node_key = |key: &JoinKey| {
         [(left, &key.left), (right, &key.right)]
             .iter()
@@ -157,16 +157,16 @@ pub fn deliver_matches(
         deliveries
             .extend(null_safe_keys.filter_map(|key| deliver_with_nulls(planner, key, left, right)));
     }
-    planner.prune_candidates(deliveries)
+    planner.prune_alternatives(deliveries)
 }
 
 /// The holder index locates no NULL, so the rows of `right` with a NULL `key` are broadcast.
 fn deliver_with_nulls(
     planner: &Planner,
     key: &JoinKey,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Option<Rc<Candidate>> {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> Option<Rc<PlanAlternative>> {
     if !has_large_message(planner, right) {
         return None;
     }
@@ -180,13 +180,17 @@ fn deliver_with_nulls(
 }
 
 /// Returns the `rows` whose `key` is NULL, and the others.
-pub fn split_nulls(planner: &Planner, rows: &Rc<Candidate>, key: &Expr) -> [Rc<Candidate>; 2] {
+pub fn split_nulls(
+    planner: &Planner,
+    rows: &Rc<PlanAlternative>,
+    key: &Expr,
+) -> [Rc<PlanAlternative>; 2] {
     let rows = planner.share_rows(rows);
     [Function::IsNull, Function::IsNotNull].map(|test| {
         let filter = Plan::default().filter(Expr::predicate(test, vec![key.clone()]));
         let lineage = rows.lineage.wrapping_add(compute_hash(test));
         planner.inherit_combine(
-            Rc::new(Candidate { lineage, ..planner.derive_candidate(filter, &rows) }),
+            Rc::new(PlanAlternative { lineage, ..planner.derive_alternative(filter, &rows) }),
             &rows,
         )
     })

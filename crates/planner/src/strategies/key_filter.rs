@@ -10,7 +10,7 @@ use cutwise_algebra::{Join, JoinKey, JoinKind, Plan};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::DataType;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::estimation::join_estimate::KeyMatch;
 use crate::planner::Planner;
 use crate::strategies::join_placement::{create_join, deliver_matches};
@@ -31,9 +31,9 @@ pub fn build_bucket_index(keys: impl IntoIterator<Item = Expr>, bucket_count: i6
 struct KeyFilter<'a> {
     /// The left sides refer to those rows, and the right sides to `source`.
     keys: &'a [JoinKey],
-    source: &'a Candidate,
+    source: &'a PlanAlternative,
     semijoin: &'a Join,
-    key_set: Rc<Candidate>,
+    key_set: Rc<PlanAlternative>,
     false_positive_rate: f64,
 }
 
@@ -41,10 +41,10 @@ struct KeyFilter<'a> {
 /// `source`. The caller shares `source` if it has other readers.
 pub fn apply_key_filter(
     planner: &Planner,
-    target: &Rc<Candidate>,
-    source: &Rc<Candidate>,
+    target: &Rc<PlanAlternative>,
+    source: &Rc<PlanAlternative>,
     keys: &[JoinKey],
-) -> Candidates {
+) -> PlanAlternatives {
     if !is_selective(planner, target, source, keys) {
         return Vec::new();
     }
@@ -60,8 +60,8 @@ pub fn apply_key_filter(
 
 pub fn is_selective(
     planner: &Planner,
-    target: &Candidate,
-    source: &Candidate,
+    target: &PlanAlternative,
+    source: &PlanAlternative,
     keys: &[JoinKey],
 ) -> bool {
     let key_match = target.profile.match_keys(&source.profile, keys, JoinKind::Semi);
@@ -80,8 +80,8 @@ fn assume_matched_share(planner: &Planner, key_match: &KeyMatch) -> f64 {
 pub fn prepare_semijoin(
     planner: &Planner,
     mut keys: Vec<JoinKey>,
-    source: &Rc<Candidate>,
-) -> (Join, Rc<Candidate>) {
+    source: &Rc<PlanAlternative>,
+) -> (Join, Rc<PlanAlternative>) {
     let mut group_by = Vec::new();
     for key in &mut keys {
         let field = planner.allocate_field(key.right.get_type().clone());
@@ -97,8 +97,8 @@ pub fn prepare_semijoin(
 /// `keys`. The rate minimizes the bytes of the set plus those of the rows that pass wrongly.
 fn hash_keys(
     planner: &Planner,
-    target: &Candidate,
-    source: &Candidate,
+    target: &PlanAlternative,
+    source: &PlanAlternative,
     keys: &[JoinKey],
 ) -> Option<(Vec<JoinKey>, f64)> {
     if !planner.options.hashed_key_filters || keys.iter().any(|key| key.nulls_equal) {
@@ -125,7 +125,11 @@ fn hash_keys(
 }
 
 /// Filters the input of `rows` instead, if `rows` are groups of the filter's keys.
-fn filter_rows(planner: &Planner, rows: &Rc<Candidate>, filter: &KeyFilter) -> Rc<Candidate> {
+fn filter_rows(
+    planner: &Planner,
+    rows: &Rc<PlanAlternative>,
+    filter: &KeyFilter,
+) -> Rc<PlanAlternative> {
     if let Plan::Aggregate(aggregate) = &rows.operator
         && filter.keys.iter().all(|key| {
             (aggregate.group_by.iter())
@@ -136,10 +140,10 @@ fn filter_rows(planner: &Planner, rows: &Rc<Candidate>, filter: &KeyFilter) -> R
         let mut input = rows.inputs[0].clone();
         Rc::make_mut(&mut input).profile.reductions = rows.profile.reductions.clone();
         let input = filter_rows(planner, &input, filter);
-        let groups = planner.derive_candidate(rows.operator.clone(), &input);
+        let groups = planner.derive_alternative(rows.operator.clone(), &input);
         return planner
             .estimator
-            .apply_feedback(Candidate { combine: rows.combine.clone(), ..groups });
+            .apply_feedback(PlanAlternative { combine: rows.combine.clone(), ..groups });
     }
     let source = &filter.source.profile;
     let key_match = rows.profile.match_keys(source, filter.keys, JoinKind::Semi);
@@ -150,8 +154,8 @@ fn filter_rows(planner: &Planner, rows: &Rc<Candidate>, filter: &KeyFilter) -> R
     // The estimate is never below one row.
     let share = profile.row_count / rows.profile.row_count;
     profile.reductions = profile.reductions.add_filter(&source.reductions, share);
-    let filtered = planner.create_join_candidate(filter.semijoin, rows, &filter.key_set, profile);
-    planner.estimator.apply_feedback(Candidate {
+    let filtered = planner.create_join_alternative(filter.semijoin, rows, &filter.key_set, profile);
+    planner.estimator.apply_feedback(PlanAlternative {
         lineage: rows.lineage,
         combine: rows.combine.clone(),
         ..filtered

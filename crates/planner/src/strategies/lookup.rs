@@ -12,7 +12,7 @@ use cutwise_expression::Expr;
 use cutwise_topology::Direction;
 use cutwise_types::{NodeId, TableId};
 
-use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::context::Setup;
 use crate::cost::TRANSFER_WEIGHT;
 use crate::cost::cpu::MESSAGE_ROW_SECONDS;
@@ -29,9 +29,9 @@ const MATCH_COUNT_BYTES: f64 = 0.25;
 pub fn join_by_lookup(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Candidates {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
     let (Some(home), Some((table, scan))) = (right.get_only_node(), find_scan(right)) else {
         return Vec::new();
     };
@@ -94,12 +94,12 @@ pub fn join_by_lookup(
 fn create_lookup(
     planner: &Planner,
     mut lookup: Lookup,
-    requester: &Rc<Candidate>,
-    table: &Candidate,
+    requester: &Rc<PlanAlternative>,
+    table: &PlanAlternative,
     home: NodeId,
     name: u64,
     key_bytes: Option<f64>,
-) -> Option<Rc<Candidate>> {
+) -> Option<Rc<PlanAlternative>> {
     let key_estimates = lookup.keys.iter().map(|key| requester.profile.estimate_expr(key));
     // Other literals select other keys, until the slices cover the keys' whole domain.
     let fill_query_count =
@@ -160,40 +160,44 @@ fn create_lookup(
     let miss_seconds = 2.0 * transfer.latency_seconds * (fill_query_count / 4.0).min(1.0);
     lookup.limit.expected_bytes = cold_bytes as u64;
     let operator = Plan::Lookup(Box::new(lookup));
-    let mut candidate = planner.create_candidate(
+    let mut alternative = planner.create_alternative(
         operator,
         vec![requester.clone()],
         requester.nodes.clone(),
         profile,
     );
-    candidate.lineage = table.lineage;
+    alternative.lineage = table.lineage;
     // The keys of one node seldom recur, so each query is charged all of them.
     if has_one_requester {
         transfer.known_share = planner.estimator.estimate_message_size(requester).known_share;
         (transfer.total_bytes, transfer.busy_seconds) = (cold_bytes, cold_seconds);
         transfer.latency_seconds *= 2.0;
-        planner.charge_transfer(&mut candidate, transfer, 0);
+        planner.charge_transfer(&mut alternative, transfer, 0);
         let message_seconds = (request_count + slice_row_count) * MESSAGE_ROW_SECONDS;
         // The home scans its table before its first response and its last.
-        candidate.cost.add_compute(message_seconds + 2.0 * table.cost.compute_seconds);
-        return Some(Rc::new(candidate));
+        alternative.cost.add_compute(message_seconds + 2.0 * table.cost.compute_seconds);
+        return Some(Rc::new(alternative));
     }
     // The version's broadcast starts when the plan reaches the home.
     let ready_seconds =
-        candidate.cost.latency_seconds.max(table.cost.latency_seconds + transfer.latency_seconds);
-    planner.charge_transfer(&mut candidate, transfer, 0);
-    candidate.cost.latency_seconds = ready_seconds;
-    candidate
+        alternative.cost.latency_seconds.max(table.cost.latency_seconds + transfer.latency_seconds);
+    planner.charge_transfer(&mut alternative, transfer, 0);
+    alternative.cost.latency_seconds = ready_seconds;
+    alternative
         .cost
         .add_compute(requester.profile.get_largest_row_count() * MESSAGE_ROW_SECONDS / 3.0);
-    candidate.cost.overhead_seconds +=
+    alternative.cost.overhead_seconds +=
         TRANSFER_WEIGHT * planner.charge_setup(&setup) + miss_seconds;
-    candidate.setup = Some(setup);
-    Some(Rc::new(candidate))
+    alternative.setup = Some(setup);
+    Some(Rc::new(alternative))
 }
 
 /// Rebuilds the operators of `pipeline`, which `find_scan` accepted, on `slices`.
-fn replace_scan(planner: &Planner, pipeline: &Candidate, slices: &Rc<Candidate>) -> Rc<Candidate> {
+fn replace_scan(
+    planner: &Planner,
+    pipeline: &PlanAlternative,
+    slices: &Rc<PlanAlternative>,
+) -> Rc<PlanAlternative> {
     match pipeline.inputs.first() {
         Some(input) if pipeline.as_shared_value().is_some() => replace_scan(planner, input, slices),
         Some(input) if matches!(pipeline.operator, Plan::Filter { .. }) => {
@@ -204,9 +208,9 @@ fn replace_scan(planner: &Planner, pipeline: &Candidate, slices: &Rc<Candidate>)
                 &pipeline.profile,
                 pipeline.profile.row_count / input.profile.row_count,
             );
-            Rc::new(Candidate {
+            Rc::new(PlanAlternative {
                 profile,
-                ..planner.derive_candidate(pipeline.operator.clone(), &rows)
+                ..planner.derive_alternative(pipeline.operator.clone(), &rows)
             })
         }
         Some(input) => {
@@ -216,27 +220,27 @@ fn replace_scan(planner: &Planner, pipeline: &Candidate, slices: &Rc<Candidate>)
     }
 }
 
-fn list_tables(candidate: &Candidate) -> BTreeSet<TableId> {
-    match &candidate.operator {
+fn list_tables(alternative: &PlanAlternative) -> BTreeSet<TableId> {
+    match &alternative.operator {
         Plan::Scan(scan) => BTreeSet::from([scan.table]),
         Plan::Lookup(lookup) => BTreeSet::from([lookup.scan.table]),
-        _ => candidate.inputs.iter().flat_map(|input| list_tables(input)).collect(),
+        _ => alternative.inputs.iter().flat_map(|input| list_tables(input)).collect(),
     }
 }
 
 /// Returns the scan below a chain of filters, projections and aggregates.
-fn find_scan(candidate: &Candidate) -> Option<(&Candidate, &Scan)> {
-    match &candidate.operator {
-        Plan::Scan(scan) => Some((candidate, scan)),
+fn find_scan(alternative: &PlanAlternative) -> Option<(&PlanAlternative, &Scan)> {
+    match &alternative.operator {
+        Plan::Scan(scan) => Some((alternative, scan)),
         Plan::Filter { .. } | Plan::Project { .. } | Plan::Aggregate(_) => {
-            find_scan(&candidate.inputs[0])
+            find_scan(&alternative.inputs[0])
         }
-        _ => find_scan(candidate.as_shared_value()?.1),
+        _ => find_scan(alternative.as_shared_value()?.1),
     }
 }
 
 /// Expresses the right side of `key` over the columns of `scan`.
-fn convert_to_scan_key(key: &JoinKey, right: &Candidate, scan: &Scan) -> Option<Expr> {
+fn convert_to_scan_key(key: &JoinKey, right: &PlanAlternative, scan: &Scan) -> Option<Expr> {
     let Origin::Stored { key: stored_key, .. } = right.profile.get_origin(&key.right) else {
         return None;
     };

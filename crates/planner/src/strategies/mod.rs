@@ -1,4 +1,4 @@
-//! The ways to evaluate each operator. A strategy builds candidates, and the search chooses among them.
+//! The ways to evaluate each operator. A strategy builds alternatives, and the search chooses among them.
 
 pub mod aggregate;
 pub mod directory;

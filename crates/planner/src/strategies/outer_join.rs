@@ -9,7 +9,7 @@ use std::rc::Rc;
 use cutwise_algebra::{Join, JoinKey, JoinKind, has_distinguishable_equal_values};
 use cutwise_expression::Expr;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::estimation::profile::{Origin, Profile};
 use crate::planner::Planner;
 use crate::strategies::holder_exchange::send_to_owners;
@@ -19,7 +19,7 @@ use crate::strategies::join_placement::{
 use crate::strategies::key_filter::prepare_semijoin;
 use crate::strategies::partitioning::{Partitioner, join_in_partitions};
 
-pub fn should_keep_in_place(planner: &Planner, input: &Candidate) -> bool {
+pub fn should_keep_in_place(planner: &Planner, input: &PlanAlternative) -> bool {
     planner.options.placement_search
         && planner.has_search_budget()
         && input.nodes.len() > 1
@@ -30,9 +30,9 @@ pub fn should_keep_in_place(planner: &Planner, input: &Candidate) -> bool {
 pub fn join_at_right(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Candidates {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
     if join.kind == JoinKind::Full {
         return join_full_in_place(planner, join, left, right);
     }
@@ -40,25 +40,25 @@ pub fn join_at_right(
         return Vec::new();
     }
     let relocated = join.keys.iter().filter_map(|key| relocate_rows(planner, left, right, key));
-    let mut candidates: Candidates =
+    let mut alternatives: PlanAlternatives =
         relocated.flat_map(|left| join_in_partitions(planner, join, &left, right)).collect();
     // Without a residual, a key filter on the right input has the same effect for an existence test.
     if join.kind == JoinKind::Left || !join.kind.outputs_right_columns() && join.residual.is_some()
     {
         let keys = list_condition_keys(join, &left.profile);
-        candidates.extend(keys.map(|keys| join_with_copies(planner, join, keys, left, right)));
+        alternatives.extend(keys.map(|keys| join_with_copies(planner, join, keys, left, right)));
     }
-    candidates
+    alternatives
 }
 
 /// Moves each row of `left` to one node on which `right` has its key. The other rows stay, so the
 /// result is partitioned by `key.left` only if `left` is on one node. Otherwise returns `None`.
 pub fn relocate_rows(
     planner: &Planner,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
     key: &JoinKey,
-) -> Option<Rc<Candidate>> {
+) -> Option<Rc<PlanAlternative>> {
     let (left_column, column) = (key.left.as_column()?, key.right.as_column()?);
     let origin = right.profile.get_origin(&key.right);
     if key.nulls_equal
@@ -86,9 +86,9 @@ pub fn relocate_rows(
 pub fn move_to_keys(
     planner: &Planner,
     semijoin: &Join,
-    rows: &Rc<Candidate>,
-    key_set: &Rc<Candidate>,
-) -> Rc<Candidate> {
+    rows: &Rc<PlanAlternative>,
+    key_set: &Rc<PlanAlternative>,
+) -> Rc<PlanAlternative> {
     let join = Join { kind: JoinKind::Inner, ..swap_sides(semijoin) };
     let matches = match rows.nodes.len() {
         1 => join_cheapest(planner, &join, key_set, rows),
@@ -103,9 +103,9 @@ fn join_with_copies(
     planner: &Planner,
     join: &Join,
     keys: Vec<JoinKey>,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Rc<Candidate> {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> Rc<PlanAlternative> {
     let left = &planner.share_rows(left);
     let inner_join = Join { kind: JoinKind::Inner, ..swap_sides(join) };
     let matches = join_cheapest(planner, &inner_join, right, left);
@@ -113,7 +113,7 @@ fn join_with_copies(
     let lineage = left.lineage.wrapping_add(right.lineage);
     if join.kind != JoinKind::Left {
         let rows = Rc::unwrap_or_clone(test_matches(planner, join.kind, keys, left, &matches));
-        return planner.estimator.apply_feedback(Candidate { profile, lineage, ..rows });
+        return planner.estimator.apply_feedback(PlanAlternative { profile, lineage, ..rows });
     }
     let matches = planner.share_rows(&matches);
     let unmatched_rows = test_matches(planner, JoinKind::Anti, keys, left, &matches);
@@ -125,27 +125,33 @@ fn join_with_copies(
 fn join_full_in_place(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Candidates {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
     if !should_keep_in_place(planner, left) && !should_keep_in_place(planner, right) {
         return Vec::new();
     }
     let mut profile = left.profile.join(&right.profile, join);
     profile.redistribute(left.profile.node_count.max(right.profile.node_count));
     let (left, right) = (&planner.share_rows(left), &planner.share_rows(right));
-    let join_at_first = |(join, first, second): (Join, &Rc<Candidate>, &Rc<Candidate>)| {
-        let Join { keys, residual, .. } = swap_sides(&join);
-        let (anti_join, matches) = match residual {
-            None => prepare_semijoin(planner, keys, first),
-            Some(_) => (create_join(JoinKind::Anti, keys, residual), first.clone()),
+    let join_at_first =
+        |(join, first, second): (Join, &Rc<PlanAlternative>, &Rc<PlanAlternative>)| {
+            let Join { keys, residual, .. } = swap_sides(&join);
+            let (anti_join, matches) = match residual {
+                None => prepare_semijoin(planner, keys, first),
+                Some(_) => (create_join(JoinKind::Anti, keys, residual), first.clone()),
+            };
+            let parts = vec![
+                join_cheapest(planner, &Join { kind: JoinKind::Left, ..join }, first, second),
+                join_cheapest(
+                    planner,
+                    &Join { kind: JoinKind::Anti, ..anti_join },
+                    second,
+                    &matches,
+                ),
+            ];
+            planner.unite_parts(parts, profile.clone(), left.lineage.wrapping_add(right.lineage))
         };
-        let parts = vec![
-            join_cheapest(planner, &Join { kind: JoinKind::Left, ..join }, first, second),
-            join_cheapest(planner, &Join { kind: JoinKind::Anti, ..anti_join }, second, &matches),
-        ];
-        planner.unite_parts(parts, profile.clone(), left.lineage.wrapping_add(right.lineage))
-    };
     let orientations = [(join.clone(), left, right), (swap_sides(join), right, left)];
     orientations.into_iter().filter(|_| !join.keys.is_empty()).map(join_at_first).collect()
 }
@@ -153,10 +159,10 @@ fn join_full_in_place(
 pub fn join_cheapest(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Rc<Candidate> {
-    planner.prune_candidates(join_at_left(planner, join, left, right)).swap_remove(0)
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> Rc<PlanAlternative> {
+    planner.prune_alternatives(join_at_left(planner, join, left, right)).swap_remove(0)
 }
 
 /// Returns keys that equate two rows of `left` only if the condition of `join` cannot tell them apart.
@@ -186,9 +192,9 @@ pub fn test_matches(
     planner: &Planner,
     kind: JoinKind,
     keys: Vec<JoinKey>,
-    rows: &Rc<Candidate>,
-    matches: &Rc<Candidate>,
-) -> Rc<Candidate> {
+    rows: &Rc<PlanAlternative>,
+    matches: &Rc<PlanAlternative>,
+) -> Rc<PlanAlternative> {
     let (semijoin, key_set) = prepare_semijoin(planner, keys, matches);
     let join = Join { kind, ..semijoin };
     planner.apply_join(&join, rows, &deliver_matches(planner, &join, rows, &key_set)[0])

@@ -7,7 +7,7 @@ use cutwise_expression::ColumnId;
 use cutwise_types::NodeSet;
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::estimation::profile::Origin;
 use crate::planner::Planner;
 use crate::strategies::directory::{Directory, move_remote_rows, partition_by_directory};
@@ -40,9 +40,9 @@ impl std::fmt::Debug for Partitioner {
 pub fn join_in_partitions(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Candidates {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
     let removes_nulls = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
     let mut pairs = align_inputs(planner, &join.keys, left, right, removes_nulls);
     // The caller also tries an inner join with its sides swapped.
@@ -59,10 +59,10 @@ pub fn join_in_partitions(
 fn align_inputs(
     planner: &Planner,
     keys: &[JoinKey],
-    first: &Rc<Candidate>,
-    second: &Rc<Candidate>,
+    first: &Rc<PlanAlternative>,
+    second: &Rc<PlanAlternative>,
     removes_nulls: bool,
-) -> Vec<[Rc<Candidate>; 2]> {
+) -> Vec<[Rc<PlanAlternative>; 2]> {
     let follow = |keys: &[JoinKey], partitioner: &Partitioner| {
         let exprs = keys.iter().map(|key| key.right.clone()).collect_vec();
         match partitioner {
@@ -74,7 +74,7 @@ fn align_inputs(
             Partitioner::Matches { column, origin }
                 if keys[0].right.as_column() == Some(*column) =>
             {
-                let mut matches = Candidate::clone(first);
+                let mut matches = PlanAlternative::clone(first);
                 matches.profile.find_column_mut(&keys[0].left)?.origin = origin.clone();
                 send_to_holders(planner, &matches, second, keys).pop()
             }

@@ -17,7 +17,7 @@ use cutwise_expression::{ColumnId, Expr, Field, Function, evaluate_constant};
 use cutwise_types::{DataType, Value};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, compute_hash};
+use crate::alternative::{PlanAlternative, compute_hash};
 use crate::estimation::profile::ColumnProfile;
 use crate::planner::Planner;
 
@@ -34,7 +34,7 @@ const POSITION_MARGIN: f64 = 3.0;
 
 /// Rows that each have the least and the greatest value of their group's range for each fraction.
 struct RangedRows {
-    rows: Rc<Candidate>,
+    rows: Rc<PlanAlternative>,
     ranges: Vec<[Expr; 2]>,
 }
 
@@ -83,12 +83,12 @@ fn clamp_value(value: &Expr, ranges: &[[Expr; 2]]) -> Expr {
 /// group of `keys`. Returns `None` unless all `calls` are percentiles and narrowing can pay.
 pub fn narrow_percentiles<'a>(
     planner: &Planner,
-    input: &Rc<Candidate>,
+    input: &Rc<PlanAlternative>,
     keys: &[Expr],
     value: &Expr,
     multiplicity: Option<&Expr>,
     calls: impl Iterator<Item = &'a AggregateCall>,
-) -> Option<(Rc<Candidate>, Field)> {
+) -> Option<(Rc<PlanAlternative>, Field)> {
     let mut fractions = calls.map(list_fractions).collect::<Option<Vec<_>>>()?.concat();
     fractions.sort_by(f64::total_cmp);
     fractions.dedup();
@@ -127,14 +127,14 @@ pub fn narrow_percentiles<'a>(
 /// Appends `expr`, which has about `value_count` values in each group.
 fn append_column(
     planner: &Planner,
-    input: &Rc<Candidate>,
+    input: &Rc<PlanAlternative>,
     expr: Expr,
     value_count: f64,
-) -> (Rc<Candidate>, Field) {
+) -> (Rc<PlanAlternative>, Field) {
     let field = planner.allocate_field(expr.get_type().clone());
     let mut columns = pass_fields(input.profile.list_fields());
     columns.push((field.id, expr));
-    let mut output = planner.derive_candidate(Plan::default().project(columns), input);
+    let mut output = planner.derive_alternative(Plan::default().project(columns), input);
     if let Some(column) = output.profile.find_column_mut(&field.to_expr()) {
         *column = ColumnProfile::guess(field.clone(), value_count);
     }
@@ -149,7 +149,7 @@ fn count_buckets(
     value: &Expr,
     multiplicity: Option<&Expr>,
     bucket_count: i64,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let buckets = input.ranges.iter().map(|[low, high]| {
         let arguments = vec![value.clone(), low.clone(), high.clone(), Expr::bigint(bucket_count)];
         Expr::call(Function::RangeBucket, arguments, DataType::BigInt)
@@ -181,8 +181,9 @@ fn count_buckets(
         calls.into(),
     );
     let lineage = compute_hash((partials.lineage, "buckets"));
-    let partials =
-        planner.estimator.apply_feedback(Candidate { lineage, ..Rc::unwrap_or_clone(partials) });
+    let partials = planner
+        .estimator
+        .apply_feedback(PlanAlternative { lineage, ..Rc::unwrap_or_clone(partials) });
     planner
         .gather_rows(&partials, input.rows.get_only_node().unwrap_or(planner.context.coordinator))
 }
@@ -190,10 +191,10 @@ fn count_buckets(
 /// Outputs the keys, and for each fraction the bounds of the `buckets` around its position.
 fn select_ranges(
     planner: &Planner,
-    buckets: &Rc<Candidate>,
+    buckets: &Rc<PlanAlternative>,
     key_count: usize,
     fractions: &[f64],
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let fields = buckets.profile.list_fields();
     let [count, least, greatest] =
         std::array::from_fn(|index| fields[fields.len() - 3 + index].to_expr());
@@ -244,9 +245,9 @@ fn select_ranges(
 
 fn join_ranges(
     planner: &Planner,
-    rows: &Rc<Candidate>,
+    rows: &Rc<PlanAlternative>,
     keys: &[Expr],
-    ranges: &Rc<Candidate>,
+    ranges: &Rc<PlanAlternative>,
 ) -> RangedRows {
     let columns = ranges.profile.list_fields().iter().map(Field::to_expr).collect_vec();
     let keys = keys.iter().zip(&columns).map(|(left, right)| JoinKey {

@@ -14,7 +14,7 @@ use cutwise_types::{DataType, Result};
 use itertools::Itertools;
 
 use crate::PlannedQuery;
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 use crate::estimation::profile::Profile;
 use crate::joins::block::is_join_tree;
 use crate::output::simplify::find_definition;
@@ -45,8 +45,8 @@ pub fn plan_prefix_join(
     input: &Plan,
     keys: &[SortKey],
     limit: u64,
-    full_plan: &Candidate,
-) -> Result<Option<Rc<Candidate>>> {
+    full_plan: &PlanAlternative,
+) -> Result<Option<Rc<PlanAlternative>>> {
     // A failure shows that the expectation was too low by more than the safety factor.
     let growth = SAFETY_FACTOR.powi(2 * planner.options.failed_prefix_count as i32);
     // The last iteration of a recursion has no rows, so its prefix join would always fail.
@@ -58,7 +58,7 @@ pub fn plan_prefix_join(
     {
         return Ok(None);
     }
-    let get_score = |prefix_join: &Candidate| prefix_join.cost.get_score();
+    let get_score = |prefix_join: &PlanAlternative| prefix_join.cost.get_score();
     let max_score = get_score(full_plan) / 2.0 / growth.sqrt();
     let prefix_joins = list_prefix_joins(planner, input, keys, limit, growth, max_score);
     planner.search.is_in_prefix_join.set(false);
@@ -75,7 +75,7 @@ fn list_prefix_joins(
     limit: u64,
     growth: f64,
     max_score: f64,
-) -> Result<Vec<Rc<Candidate>>> {
+) -> Result<Vec<Rc<PlanAlternative>>> {
     let (result, mut sites) = list_prefix_sites(planner, input, keys)?;
     sites.retain(|site| site.keys.is_empty() == keys.is_empty());
     let size_prefix = |site: PrefixSite| {

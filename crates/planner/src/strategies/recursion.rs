@@ -11,7 +11,7 @@ use cutwise_algebra::{
 use cutwise_expression::Field;
 use cutwise_types::{DataType, Result};
 
-use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::cost::Cost;
 use crate::estimation::profile::{Origin, Profile};
 use crate::joins::block_search::PartialAggregate;
@@ -24,11 +24,11 @@ const ITERATION_COUNT: f64 = 12.0;
 /// The assumed number of iterations when each reaches a fixpoint on every node.
 const BORDER_CROSSING_COUNT: f64 = 4.0;
 
-pub fn plan_recursive(planner: &Planner, recursive: &Recursive) -> Result<Candidates> {
+pub fn plan_recursive(planner: &Planner, recursive: &Recursive) -> Result<PlanAlternatives> {
     let base = planner.gather_cheapest(&planner.distribute_plan(&recursive.base)?)?;
-    let mut candidates = vec![iterate_on_coordinator(planner, recursive, &base)?];
+    let mut alternatives = vec![iterate_on_coordinator(planner, recursive, &base)?];
     if planner.options.placement_search {
-        candidates.push(iterate_step(planner, recursive, &recursive.step, &base)?);
+        alternatives.push(iterate_step(planner, recursive, &recursive.step, &base)?);
         // A node would continue from a row that is equal to one on another node.
         let needs_global_row_set = recursive.is_distinct
             && recursive
@@ -36,18 +36,18 @@ pub fn plan_recursive(planner: &Planner, recursive: &Recursive) -> Result<Candid
                 .iter()
                 .any(|field| has_distinguishable_equal_values(&field.data_type));
         if !needs_global_row_set {
-            candidates.extend(iterate_between_holders(planner, recursive, &base)?);
+            alternatives.extend(iterate_between_holders(planner, recursive, &base)?);
         }
     }
-    Ok(candidates)
+    Ok(alternatives)
 }
 
 /// Gathers the inputs that do not depend on the recursion once.
 fn iterate_on_coordinator(
     planner: &Planner,
     recursive: &Recursive,
-    base: &Rc<Candidate>,
-) -> Result<Rc<Candidate>> {
+    base: &Rc<PlanAlternative>,
+) -> Result<Rc<PlanAlternative>> {
     let mut invariants = Vec::new();
     let step = hoist_invariants(
         planner,
@@ -56,8 +56,8 @@ fn iterate_on_coordinator(
         &mut invariants,
     )?;
     // Only the first iteration waits for the invariants.
-    let remove_cost = |(id, value): &(RelationId, Rc<Candidate>)| {
-        (*id, Rc::new(Candidate { cost: Cost::default(), ..Candidate::clone(value) }))
+    let remove_cost = |(id, value): &(RelationId, Rc<PlanAlternative>)| {
+        (*id, Rc::new(PlanAlternative { cost: Cost::default(), ..PlanAlternative::clone(value) }))
     };
     let result = planner.names.bind_relations(invariants.iter().map(remove_cost), || {
         iterate_step(planner, recursive, &step, base)
@@ -70,7 +70,7 @@ fn hoist_invariants(
     planner: &Planner,
     plan: Plan,
     varying_ids: &mut Vec<RelationId>,
-    invariants: &mut Vec<(RelationId, Rc<Candidate>)>,
+    invariants: &mut Vec<(RelationId, Rc<PlanAlternative>)>,
 ) -> Result<Plan> {
     if plan.contains_operator(
         &|plan| matches!(plan, Plan::Reference { id, .. } if varying_ids.contains(id)),
@@ -93,8 +93,8 @@ fn iterate_step(
     planner: &Planner,
     recursive: &Recursive,
     step: &Plan,
-    base: &Rc<Candidate>,
-) -> Result<Rc<Candidate>> {
+    base: &Rc<PlanAlternative>,
+) -> Result<Rc<PlanAlternative>> {
     let step = planner.gather_cheapest(&plan_step(planner, recursive, step, base)?)?;
     Ok(create_recursive(planner, recursive, base, step, ITERATION_COUNT))
 }
@@ -104,8 +104,8 @@ fn plan_step(
     planner: &Planner,
     recursive: &Recursive,
     step: &Plan,
-    base: &Candidate,
-) -> Result<Candidates> {
+    base: &PlanAlternative,
+) -> Result<PlanAlternatives> {
     let mut new_rows = base.clone();
     new_rows.profile.known_row_count = 0.0;
     new_rows.lineage = compute_hash(base.lineage);
@@ -117,10 +117,10 @@ fn plan_step(
 fn iterate_between_holders(
     planner: &Planner,
     recursive: &Recursive,
-    base: &Rc<Candidate>,
-) -> Result<Candidates> {
+    base: &Rc<PlanAlternative>,
+) -> Result<PlanAlternatives> {
     let base_rows = planner.create_reference(recursive.id, base, base.profile.list_fields());
-    let mut candidates = Vec::new();
+    let mut alternatives = Vec::new();
     for mut first_rows in planner.distribute_with_relation(&recursive.step, recursive.id, base)? {
         if first_rows.nodes.len() == 1 {
             continue;
@@ -138,13 +138,13 @@ fn iterate_between_holders(
         let all_rows = planner.create_let(recursive.id, base, &all_rows);
         if recursive.is_distinct {
             let results = pass_fields(recursive.fields.clone());
-            let candidate = planner.aggregate_partially(&all_rows, results.clone(), Vec::new());
-            candidates.extend(merge_groups(planner, &PartialAggregate { candidate, results }));
+            let alternative = planner.aggregate_partially(&all_rows, results.clone(), Vec::new());
+            alternatives.extend(merge_groups(planner, &PartialAggregate { alternative, results }));
         } else {
-            candidates.push(all_rows);
+            alternatives.push(all_rows);
         }
     }
-    Ok(candidates)
+    Ok(alternatives)
 }
 
 /// Iterates on each node until it has no new rows, and only then exchanges them. So the number of
@@ -152,15 +152,15 @@ fn iterate_between_holders(
 fn nest_local_fixpoints(
     planner: &Planner,
     recursive: &Recursive,
-    first_rows: &Rc<Candidate>,
-    step: &Rc<Candidate>,
-) -> Option<Rc<Candidate>> {
+    first_rows: &Rc<PlanAlternative>,
+    step: &Rc<PlanAlternative>,
+) -> Option<Rc<PlanAlternative>> {
     let path = find_linear_path(step, recursive.id)?;
     let exchange = path
         .into_iter()
         .find(|operator| operator.transfer.is_some())
-        .filter(|_| count_operators(step, &|candidate| candidate.transfer.is_some()) == 1)?;
-    let is_input = |candidate: &Candidate| matches!(candidate.operator, Plan::Reference { id, .. } if id == recursive.id);
+        .filter(|_| count_operators(step, &|alternative| alternative.transfer.is_some()) == 1)?;
+    let is_input = |alternative: &PlanAlternative| matches!(alternative.operator, Plan::Reference { id, .. } if id == recursive.id);
     if count_operators(step, &is_input) > 1 {
         return None;
     }
@@ -168,7 +168,7 @@ fn nest_local_fixpoints(
     let remote_step = replace_subtree(step, exchange, &send_to_other_holders(planner, exchange)?);
     let iterate_locally =
         |rows| create_recursive(planner, recursive, rows, local_step.clone(), 0.0);
-    let base = Rc::new(Candidate {
+    let base = Rc::new(PlanAlternative {
         profile: first_rows.profile.clone(),
         ..Rc::unwrap_or_clone(iterate_locally(first_rows))
     });
@@ -183,7 +183,10 @@ fn nest_local_fixpoints(
 
 /// Returns the rows of the `ToHolders` exchange `original` that came from another node. A node
 /// that has rows holds their keys, so a scan of the keys' table gives its name.
-fn send_to_other_holders(planner: &Planner, original: &Candidate) -> Option<Rc<Candidate>> {
+fn send_to_other_holders(
+    planner: &Planner,
+    original: &PlanAlternative,
+) -> Option<Rc<PlanAlternative>> {
     let Plan::Exchange(exchange) = &original.operator else { return None };
     let ExchangeKind::ToHolders { source, .. } = &exchange.kind else { return None };
     let input = &original.inputs[0];
@@ -226,10 +229,10 @@ fn send_to_other_holders(planner: &Planner, original: &Candidate) -> Option<Rc<C
 fn create_recursive(
     planner: &Planner,
     recursive: &Recursive,
-    base: &Rc<Candidate>,
-    step: Rc<Candidate>,
+    base: &Rc<PlanAlternative>,
+    step: Rc<PlanAlternative>,
     iteration_count: f64,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let mut profile = Profile::guess(&recursive.fields, base.profile.row_count * ITERATION_COUNT);
     profile.redistribute(base.profile.node_count);
     let latency_seconds = (step.cost.latency_seconds - base.cost.latency_seconds).max(0.0);
@@ -240,18 +243,21 @@ fn create_recursive(
         fields: recursive.fields.clone(),
         ..*recursive
     };
-    let candidate = planner.create_candidate(
+    let alternative = planner.create_alternative(
         Plan::Recursive(Box::new(operator)),
         vec![base.clone(), step],
         base.nodes.clone(),
         profile,
     );
-    planner.estimator.apply_feedback(Candidate { cost, ..candidate })
+    planner.estimator.apply_feedback(PlanAlternative { cost, ..alternative })
 }
 
 /// Lists the operators from the reference to `id` up to `root`, if each maps a union of inputs to
 /// the union of their outputs.
-fn find_linear_path(root: &Rc<Candidate>, id: RelationId) -> Option<Vec<&Rc<Candidate>>> {
+fn find_linear_path(
+    root: &Rc<PlanAlternative>,
+    id: RelationId,
+) -> Option<Vec<&Rc<PlanAlternative>>> {
     let linear_inputs = match &root.operator {
         Plan::Reference { id: found, .. } if *found == id => return Some(vec![root]),
         Plan::Join(join) if join.kind == JoinKind::Inner => &root.inputs[..],
@@ -264,26 +270,26 @@ fn find_linear_path(root: &Rc<Candidate>, id: RelationId) -> Option<Vec<&Rc<Cand
     Some(path)
 }
 
-fn count_operators(root: &Candidate, predicate: &impl Fn(&Candidate) -> bool) -> usize {
+fn count_operators(root: &PlanAlternative, predicate: &impl Fn(&PlanAlternative) -> bool) -> usize {
     usize::from(predicate(root))
         + root.inputs.iter().map(|input| count_operators(input, predicate)).sum::<usize>()
 }
 
 /// `replacement` must have the columns of `target`. Estimates and costs stay as they are.
 fn replace_subtree(
-    root: &Rc<Candidate>,
-    target: &Rc<Candidate>,
-    replacement: &Rc<Candidate>,
-) -> Rc<Candidate> {
+    root: &Rc<PlanAlternative>,
+    target: &Rc<PlanAlternative>,
+    replacement: &Rc<PlanAlternative>,
+) -> Rc<PlanAlternative> {
     if Rc::ptr_eq(root, target) {
         return replacement.clone();
     }
     let inputs = root.inputs.iter().map(|input| replace_subtree(input, target, replacement));
-    Rc::new(Candidate { inputs: inputs.collect(), ..Candidate::clone(root) })
+    Rc::new(PlanAlternative { inputs: inputs.collect(), ..PlanAlternative::clone(root) })
 }
 
 /// Whether every origin that the step assumed of its `input` also holds for its `output`.
-fn preserves_origins(input: &Candidate, output: &Candidate) -> bool {
+fn preserves_origins(input: &PlanAlternative, output: &PlanAlternative) -> bool {
     let mut scan_indexes = BTreeMap::new();
     let mut columns = input.profile.columns.iter().zip(&output.profile.columns);
     input.nodes == output.nodes

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use cutwise_algebra::{Combine, Plan, SortKey};
 use cutwise_types::Result;
 
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 use crate::planner::Planner;
 use crate::strategies::duplicates::plan_limited_copies;
 use crate::strategies::prefix_join::plan_prefix_join;
@@ -18,7 +18,7 @@ pub fn plan_sort(
     keys: &[SortKey],
     offset: u64,
     limit: Option<u64>,
-) -> Result<Rc<Candidate>> {
+) -> Result<Rc<PlanAlternative>> {
     let rows = match limit {
         Some(limit) => plan_top_rows(planner, input, keys, limit.saturating_add(offset))?,
         None => planner.gather_cheapest(&planner.distribute_plan(input)?)?,
@@ -34,7 +34,7 @@ pub fn plan_top_rows(
     input: &Plan,
     keys: &[SortKey],
     limit: u64,
-) -> Result<Rc<Candidate>> {
+) -> Result<Rc<PlanAlternative>> {
     let mut inputs = plan_limited_copies(planner, input, limit, Some(keys))?;
     // A set of rows can always be planned as its bag can.
     if limit > 1 || inputs.is_empty() {
@@ -54,14 +54,15 @@ pub fn plan_top_rows(
 /// Keeps the first `limit` rows on each node, and on each hop of the next exchange.
 fn keep_top_rows(
     planner: &Planner,
-    input: &Rc<Candidate>,
+    input: &Rc<PlanAlternative>,
     keys: &[SortKey],
     limit: u64,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     if input.nodes == planner.coordinator_nodes {
         return input.clone();
     }
-    let top = planner.derive_candidate(Plan::default().sort(keys.to_vec(), 0, Some(limit)), input);
+    let top =
+        planner.derive_alternative(Plan::default().sort(keys.to_vec(), 0, Some(limit)), input);
     let combine = Combine::Top { keys: keys.to_vec(), limit };
-    planner.estimator.apply_feedback(Candidate { combine, ..top })
+    planner.estimator.apply_feedback(PlanAlternative { combine, ..top })
 }

@@ -16,7 +16,7 @@ use cutwise_expression::{Expr, Function};
 use cutwise_types::{DataType, Result};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::joins::block_search::{PartialAggregate, plan_partial_aggregate};
 use crate::joins::measure::{CallList, combine_exactly, create_positive_test};
 use crate::output::simplify::find_definition;
@@ -39,7 +39,7 @@ pub fn plan_top_groups(
     plan: &Plan,
     key: &SortKey,
     limit: u64,
-) -> Result<Candidates> {
+) -> Result<PlanAlternatives> {
     let Some(id) = key.expr.as_column().filter(|_| key.is_descending) else {
         return Ok(Vec::new());
     };
@@ -67,12 +67,12 @@ pub fn plan_top_groups(
                 &aggregate.group_by,
                 &aggregate.calls,
             )?;
-            let plan_rounds = |PartialAggregate { candidate, results }: PartialAggregate| {
+            let plan_rounds = |PartialAggregate { alternative, results }: PartialAggregate| {
                 let column =
                     find_definition(&results, id)?.get_columns().into_iter().exactly_one().ok()?;
-                let value = candidate.profile.find_column(column)?.field.to_expr();
-                let groups = (candidate.nodes.len() > 1).then(|| {
-                    run_threshold_rounds(planner, &planner.share_rows(&candidate), &value, limit)
+                let value = alternative.profile.find_column(column)?.field.to_expr();
+                let groups = (alternative.nodes.len() > 1).then(|| {
+                    run_threshold_rounds(planner, &planner.share_rows(&alternative), &value, limit)
                 })?;
                 Some(planner.apply_project(&groups, results))
             };
@@ -84,10 +84,10 @@ pub fn plan_top_groups(
 
 fn run_threshold_rounds(
     planner: &Planner,
-    partials: &Rc<Candidate>,
+    partials: &Rc<PlanAlternative>,
     value: &Expr,
     limit: u64,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let threshold =
         planner.create_shared_value(&compute_threshold(planner, partials, value, limit));
     merge_selected_groups(
@@ -100,12 +100,12 @@ fn run_threshold_rounds(
 /// Returns one row with one column, on the coordinator.
 fn compute_threshold(
     planner: &Planner,
-    partials: &Rc<Candidate>,
+    partials: &Rc<PlanAlternative>,
     value: &Expr,
     limit: u64,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let order = vec![SortKey { expr: value.clone(), is_descending: true, nulls_first: false }];
-    let keep_greatest = |input: &Rc<Candidate>| {
+    let keep_greatest = |input: &Rc<PlanAlternative>| {
         planner.apply_operator(Plan::default().sort(order.clone(), 0, Some(limit)), input)
     };
     let seeds = keep_greatest(&merge_subset(planner, partials, keep_greatest(partials)));
@@ -139,11 +139,11 @@ fn compute_threshold(
 /// Returns the keys of the groups that may reach the threshold or be NULL, and other columns.
 fn find_heavy_groups(
     planner: &Planner,
-    partials: &Rc<Candidate>,
+    partials: &Rc<PlanAlternative>,
     value: &Expr,
-    threshold_row: &Rc<Candidate>,
+    threshold_row: &Rc<PlanAlternative>,
     group_count: u64,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let threshold = threshold_row.profile.columns[0].field.to_expr();
     let node_count = partials.nodes.len() as i64;
     // By Zipf's law, `2k` totals exceed `t / 2`, and `2kn` partials exceed `t / 2n`. If the sums are
@@ -151,7 +151,7 @@ fn find_heavy_groups(
     let large_count = 2.0 * group_count as f64;
     let heavy_share = (large_count * node_count as f64 / partials.profile.row_count).min(1.0);
     // Keeps the rows with `2n * sum >= limit`.
-    let filter_by_sum = |input: &Rc<Candidate>, sum: &Expr, limit: Expr| {
+    let filter_by_sum = |input: &Rc<PlanAlternative>, sum: &Expr, limit: Expr| {
         let scaled_sum = multiply(Expr::bigint(2 * node_count), sum.clone());
         let reaches_limit = Expr::predicate(Function::GreaterOrEqual, vec![scaled_sum, limit]);
         let residual = Expr::join_disjuncts([
@@ -197,15 +197,15 @@ fn find_heavy_groups(
     let bounded = Rc::unwrap_or_clone(filter_by_sum(&sums, &sum, limit));
     let mut profile = bounded.profile.clone();
     profile.sample_rows((large_count / profile.row_count).min(1.0));
-    Rc::new(Candidate { profile, ..bounded })
+    Rc::new(PlanAlternative { profile, ..bounded })
 }
 
 /// `selection` is on the coordinator, and has the key columns of `partials`.
 fn merge_selected_groups(
     planner: &Planner,
-    partials: &Rc<Candidate>,
-    selection: &Rc<Candidate>,
-) -> Rc<Candidate> {
+    partials: &Rc<PlanAlternative>,
+    selection: &Rc<PlanAlternative>,
+) -> Rc<PlanAlternative> {
     let create_key = |key: Expr| JoinKey { left: key.clone(), right: key, nulls_equal: true };
     let keys = partials.list_merge_keys().into_iter().map(create_key).collect();
     let (semijoin, selected_keys) = prepare_semijoin(planner, keys, selection);
@@ -220,6 +220,10 @@ fn merge_selected_groups(
     )
 }
 
-fn merge_subset(planner: &Planner, partials: &Candidate, subset: Rc<Candidate>) -> Rc<Candidate> {
+fn merge_subset(
+    planner: &Planner,
+    partials: &PlanAlternative,
+    subset: Rc<PlanAlternative>,
+) -> Rc<PlanAlternative> {
     planner.gather_rows(&planner.inherit_combine(subset, partials), planner.context.coordinator)
 }

@@ -10,7 +10,7 @@ use cutwise_expression::{Expr, Field};
 use cutwise_types::{NodeSet, Result};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::estimation::profile::{Origin, Profile};
 use crate::estimation::union_profile::unite_origins;
 use crate::planner::Planner;
@@ -23,48 +23,62 @@ use crate::strategies::outer_join::{
 /// Joining two unions takes an exchange for each pair of their inputs.
 const MAX_SPLIT_INPUT_COUNT: usize = 32;
 
-pub fn plan_union(planner: &Planner, inputs: &[Plan], fields: &[Field]) -> Result<Candidates> {
-    let inputs: Vec<Candidates> =
+pub fn plan_union(
+    planner: &Planner,
+    inputs: &[Plan],
+    fields: &[Field],
+) -> Result<PlanAlternatives> {
+    let inputs: Vec<PlanAlternatives> =
         inputs.iter().map(|input| planner.distribute_plan(input)).try_collect()?;
-    let cheapest = inputs.iter().map(|candidates| candidates[0].clone()).collect();
+    let cheapest = inputs.iter().map(|alternatives| alternatives[0].clone()).collect();
     let gathered =
-        inputs.iter().map(|candidates| planner.gather_cheapest(candidates)).try_collect()?;
+        inputs.iter().map(|alternatives| planner.gather_cheapest(alternatives)).try_collect()?;
     Ok(vec![planner.create_union(cheapest, fields), planner.create_union(gathered, fields)])
 }
 
 impl Planner<'_> {
-    pub fn create_union(&self, inputs: Candidates, fields: &[Field]) -> Rc<Candidate> {
+    pub fn create_union(&self, inputs: PlanAlternatives, fields: &[Field]) -> Rc<PlanAlternative> {
         if inputs.is_empty() {
             return self.create_leaf(Plan::empty(fields.to_vec()), 0.0);
         }
         let profiles = inputs.iter().map(|input| &input.profile).collect_vec();
         let profile = Profile::union(&profiles, fields, unite_nodes(&inputs).len() as f64);
-        self.estimator.apply_feedback(self.create_union_candidate(inputs, profile))
+        self.estimator.apply_feedback(self.create_union_alternative(inputs, profile))
     }
 
-    fn create_union_candidate(&self, inputs: Candidates, profile: Profile) -> Candidate {
+    fn create_union_alternative(
+        &self,
+        inputs: PlanAlternatives,
+        profile: Profile,
+    ) -> PlanAlternative {
         let (nodes, fields) = (Rc::new(unite_nodes(&inputs)), profile.list_fields());
         let operator = Plan::UnionAll { inputs: vec![Plan::default(); inputs.len()], fields };
-        self.create_candidate(operator, inputs, nodes, profile)
+        self.create_alternative(operator, inputs, nodes, profile)
     }
 
     /// Unites the `parts` of a result that has `profile` and `lineage` under every strategy. Columns
     /// correspond by id, and those that a part lacks are NULL.
-    pub fn unite_parts(&self, parts: Candidates, profile: Profile, lineage: u64) -> Rc<Candidate> {
+    pub fn unite_parts(
+        &self,
+        parts: PlanAlternatives,
+        profile: Profile,
+        lineage: u64,
+    ) -> Rc<PlanAlternative> {
         let fields = profile.list_fields();
-        let align_columns = |part: &Rc<Candidate>| {
+        let align_columns = |part: &Rc<PlanAlternative>| {
             let build_column = |field: &Field| match part.profile.find_column(field.id) {
                 Some(_) => (field.id, field.to_expr()),
                 None => (field.id, Expr::null(field.data_type.clone())),
             };
             self.apply_project(part, fields.iter().map(build_column).collect())
         };
-        let union = self.create_union_candidate(parts.iter().map(align_columns).collect(), profile);
-        self.estimator.apply_feedback(Candidate { lineage, ..union })
+        let union =
+            self.create_union_alternative(parts.iter().map(align_columns).collect(), profile);
+        self.estimator.apply_feedback(PlanAlternative { lineage, ..union })
     }
 }
 
-fn unite_nodes(inputs: &[Rc<Candidate>]) -> NodeSet {
+fn unite_nodes(inputs: &[Rc<PlanAlternative>]) -> NodeSet {
     inputs.iter().fold(NodeSet::new(), |nodes, input| nodes.union(&input.nodes))
 }
 
@@ -72,9 +86,9 @@ fn unite_nodes(inputs: &[Rc<Candidate>]) -> NodeSet {
 /// each input follow those of a larger, preferably fragmented input that has their key.
 pub fn partition_union(
     planner: &Planner,
-    rows: &Rc<Candidate>,
+    rows: &Rc<PlanAlternative>,
     key: &Expr,
-) -> Option<Rc<Candidate>> {
+) -> Option<Rc<PlanAlternative>> {
     let column = key.as_column().filter(|_| should_keep_in_place(planner, rows))?;
     let mut inputs = split_by_origin(planner, rows, [key].into_iter())?;
     if inputs.len().pow(2) > MAX_SPLIT_INPUT_COUNT {
@@ -95,7 +109,7 @@ pub fn partition_union(
         }
         let unplaced_rows = planner.inherit_combine(unplaced_rows, rows);
         let placements = planner.colocate_rows(&unplaced_rows, std::slice::from_ref(key));
-        partitions.push(planner.share_rows(&planner.prune_candidates(placements)[0]));
+        partitions.push(planner.share_rows(&planner.prune_alternatives(placements)[0]));
     }
     parts.extend(partitions);
     let mut profile = rows.profile.clone();
@@ -108,9 +122,9 @@ pub fn partition_union(
 pub fn deliver_union_inputs(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Option<Rc<Candidate>> {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> Option<Rc<PlanAlternative>> {
     let inputs = split_by_origin(planner, right, join.keys.iter().map(|key| &key.right))?;
     if !has_large_message(planner, right) {
         return None;
@@ -126,9 +140,9 @@ pub fn deliver_union_inputs(
 pub fn join_with_union_inputs(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Option<Rc<Candidate>> {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> Option<Rc<PlanAlternative>> {
     if join.kind != JoinKind::Inner
         || right.profile.reductions.count_joined_atoms() > 1
         || !planner.has_search_budget()
@@ -155,9 +169,9 @@ pub fn join_with_union_inputs(
 pub fn join_union_inputs(
     planner: &Planner,
     join: &Join,
-    left: &Rc<Candidate>,
-    right: &Rc<Candidate>,
-) -> Option<Rc<Candidate>> {
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> Option<Rc<PlanAlternative>> {
     let inputs = split_by_origin(planner, left, join.keys.iter().map(|key| &key.left))?;
     let right = &planner.share_rows(right);
     let join_input =
@@ -172,25 +186,25 @@ pub fn join_union_inputs(
 /// but not in the union.
 fn split_by_origin<'a>(
     planner: &Planner,
-    rows: &Candidate,
+    rows: &PlanAlternative,
     keys: impl Iterator<Item = &'a Expr>,
-) -> Option<Candidates> {
+) -> Option<PlanAlternatives> {
     let mut keys = keys.filter(|key| rows.profile.get_origin(key) == Origin::Unknown).peekable();
     if rows.profile.partitioner.is_some() || keys.peek().is_none() {
         return None;
     }
     let inputs = split_union(planner, rows)?;
-    let is_located = |(key, input): (&Expr, &Rc<Candidate>)| {
+    let is_located = |(key, input): (&Expr, &Rc<PlanAlternative>)| {
         input.nodes.len() > 1 && input.profile.get_origin(key) != Origin::Unknown
     };
     keys.cartesian_product(&inputs).any(is_located).then_some(inputs)
 }
 
 /// Moves the filters, projections, joins and partial aggregates at the top of `rows` below a union.
-fn split_union(planner: &Planner, rows: &Candidate) -> Option<Candidates> {
+fn split_union(planner: &Planner, rows: &PlanAlternative) -> Option<PlanAlternatives> {
     match &rows.operator {
         Plan::UnionAll { fields, .. } if rows.inputs.len() <= MAX_SPLIT_INPUT_COUNT => {
-            let rename_columns = |input: &Rc<Candidate>| {
+            let rename_columns = |input: &Rc<PlanAlternative>| {
                 let sources = input.profile.list_fields().into_iter().map(Expr::Column);
                 planner.apply_project(
                     input,
@@ -210,9 +224,11 @@ fn split_union(planner: &Planner, rows: &Candidate) -> Option<Candidates> {
         Plan::Aggregate(_) if matches!(rows.combine, Combine::Merge { .. }) => {}
         _ => return None,
     }
-    let apply_to_input = |input: &Rc<Candidate>| {
-        planner
-            .inherit_combine(Rc::new(planner.derive_candidate(rows.operator.clone(), input)), rows)
+    let apply_to_input = |input: &Rc<PlanAlternative>| {
+        planner.inherit_combine(
+            Rc::new(planner.derive_alternative(rows.operator.clone(), input)),
+            rows,
+        )
     };
     Some(split_union(planner, &rows.inputs[0])?.iter().map(apply_to_input).collect())
 }

@@ -6,13 +6,17 @@ use cutwise_algebra::{Plan, Window, WindowFunction};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::planner::Planner;
 use crate::strategies::duplicates::plan_limited_copies;
 use crate::strategies::window_totals::join_with_totals;
 
 /// Plans `window` followed by a filter on `predicate`.
-pub fn plan_window(planner: &Planner, window: &Window, predicate: &Expr) -> Result<Candidates> {
+pub fn plan_window(
+    planner: &Planner,
+    window: &Window,
+    predicate: &Expr,
+) -> Result<PlanAlternatives> {
     let mut inputs = planner.distribute_plan(&window.input)?;
     if let Some((limit @ 1.., call_index)) = window.find_rank_limit(predicate)
         && window.calls[call_index].1.function == WindowFunction::RowNumber
@@ -40,11 +44,11 @@ pub fn plan_window(planner: &Planner, window: &Window, predicate: &Expr) -> Resu
 
 pub fn keep_first_rows(
     planner: &Planner,
-    input: &Rc<Candidate>,
+    input: &Rc<PlanAlternative>,
     window: &Window,
     call_index: usize,
     limit: i64,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let (id, call) = window.calls[call_index].clone();
     let is_kept = Expr::predicate(
         Function::LessOrEqual,
@@ -61,10 +65,10 @@ pub fn keep_first_rows(
 /// Filters the output of `window`. A limit on the rank keeps that many rows of each partition.
 fn filter_ranks(
     planner: &Planner,
-    ranked: &Rc<Candidate>,
+    ranked: &Rc<PlanAlternative>,
     window: &Window,
     predicate: Expr,
-) -> Rc<Candidate> {
+) -> Rc<PlanAlternative> {
     let Some((limit, _)) = window.find_rank_limit(&predicate) else {
         return planner.apply_filter(ranked, predicate);
     };
@@ -79,6 +83,6 @@ fn filter_ranks(
     let mut conjuncts = predicate.clone().split_conjuncts();
     conjuncts.retain(|conjunct| window.find_rank_limit(conjunct).is_none());
     profile.apply_filter(&Expr::join_conjuncts(conjuncts));
-    let kept = planner.derive_candidate(Plan::default().filter(predicate), ranked);
-    planner.estimator.apply_feedback(Candidate { profile, ..kept })
+    let kept = planner.derive_alternative(Plan::default().filter(predicate), ranked);
+    planner.estimator.apply_feedback(PlanAlternative { profile, ..kept })
 }

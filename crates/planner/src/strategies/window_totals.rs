@@ -10,7 +10,7 @@ use cutwise_algebra::{
 use cutwise_expression::{ColumnId, Expr, Function};
 use cutwise_types::DataType;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::joins::measure::{CallList, coalesce_count};
 use crate::planner::Planner;
 use crate::strategies::aggregate::list_key_fields;
@@ -19,7 +19,11 @@ use crate::strategies::window::keep_first_rows;
 
 type Columns = Vec<(ColumnId, Expr)>;
 
-pub fn join_with_totals(planner: &Planner, input: &Rc<Candidate>, window: &Window) -> Candidates {
+pub fn join_with_totals(
+    planner: &Planner,
+    input: &Rc<PlanAlternative>,
+    window: &Window,
+) -> PlanAlternatives {
     if !planner.options.eager_aggregation || input.is_partitioned_by(&window.partition_by) {
         return Vec::new();
     }
@@ -42,13 +46,13 @@ pub fn join_with_totals(planner: &Planner, input: &Rc<Candidate>, window: &Windo
         nulls_equal: true,
     };
     let join = create_join(JoinKind::Inner, keys.into_iter().map(create_key).collect(), None);
-    let result = planner.derive_candidate(Plan::Window(Box::new(window.clone())), rows);
+    let result = planner.derive_alternative(Plan::Window(Box::new(window.clone())), rows);
     let join_totals = |totals| {
         let joined = planner.apply_join(&join, rows, &totals);
         let output =
             Rc::unwrap_or_clone(planner.select_fields(&joined, result.profile.list_fields()));
         let (profile, lineage) = (result.profile.clone(), result.lineage);
-        planner.estimator.apply_feedback(Candidate { profile, lineage, ..output })
+        planner.estimator.apply_feedback(PlanAlternative { profile, lineage, ..output })
     };
     // Rows from several nodes meet, and merge, on one node before they are broadcast.
     totals
@@ -62,10 +66,10 @@ pub fn join_with_totals(planner: &Planner, input: &Rc<Candidate>, window: &Windo
 /// keys and then its sort keys. Returns `None` if a call can tell peers apart.
 fn total_peer_groups(
     planner: &Planner,
-    rows: &Rc<Candidate>,
+    rows: &Rc<PlanAlternative>,
     window: &Window,
     keys: &Columns,
-) -> Option<Rc<Candidate>> {
+) -> Option<Rc<PlanAlternative>> {
     let fields = list_key_fields(keys);
     let (partition_fields, order_fields) = fields.split_at(window.partition_by.len());
     let (sort_key, sort_field) =
@@ -146,7 +150,11 @@ fn reads_first_row(call: &WindowCall) -> bool {
 }
 
 /// Returns the first row of each partition of `window`, on the coordinator.
-fn gather_first_rows(planner: &Planner, rows: &Rc<Candidate>, window: &Window) -> Rc<Candidate> {
+fn gather_first_rows(
+    planner: &Planner,
+    rows: &Rc<PlanAlternative>,
+    window: &Window,
+) -> Rc<PlanAlternative> {
     let call = WindowCall::rank_rows(WindowFunction::RowNumber);
     let ranking = Window {
         partition_by: window.partition_by.clone(),

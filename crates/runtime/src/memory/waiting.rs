@@ -101,7 +101,7 @@ impl Reservation {
         byte_count: usize,
         check_cancellation: &dyn Fn() -> Result<()>,
     ) -> Result<()> {
-        self.grow_in_turn(byte_count, 0, WAIT_TIMEOUT, check_cancellation)
+        self.grow_in_queue_order(byte_count, 0, WAIT_TIMEOUT, check_cancellation)
     }
 
     /// Grows only if `spare_bytes` stay free, for memory that the caller can do without. It waits
@@ -112,11 +112,12 @@ impl Reservation {
         spare_bytes: usize,
         check_cancellation: &dyn Fn() -> Result<()>,
     ) -> bool {
-        self.grow_in_turn(byte_count, spare_bytes, Duration::ZERO, check_cancellation).is_ok()
+        self.grow_in_queue_order(byte_count, spare_bytes, Duration::ZERO, check_cancellation)
+            .is_ok()
     }
 
     /// `timeout` counts only while the headroom for larger computations is within `spare_bytes`.
-    fn grow_in_turn(
+    fn grow_in_queue_order(
         &mut self,
         byte_count: usize,
         spare_bytes: usize,

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::Binder;
-use super::fence::requires_valid_values;
+use super::optimization_barrier::requires_valid_values;
 use super::query::BoundQuery;
 use super::recursion::create_recursion_error;
 use super::scope::Relation;
@@ -165,12 +165,12 @@ impl Binder<'_> {
                 // PostgreSQL materializes a CTE with several uses.
                 CteKind::Copied(Some(copies)) if copies.use_count > 1 => {
                     let is_copy = |operator: &Plan| copies.has_root(operator);
-                    let confirm_fence = || self.context.confirm_fence(self.is_in_view);
-                    plan = self.factory.fence_subqueries(
+                    let confirm_barrier = || self.context.confirm_barrier(self.is_in_view);
+                    plan = self.factory.add_subquery_barriers(
                         plan,
                         &is_copy,
                         requires_valid_values,
-                        &confirm_fence,
+                        &confirm_barrier,
                     )?;
                     continue;
                 }

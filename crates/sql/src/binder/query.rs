@@ -43,7 +43,7 @@ pub struct Ordering<'a> {
     limit: Option<u64>,
     includes_ties: bool,
     /// Whether the only limit of a subquery is `OFFSET 0`, which works as `MATERIALIZED` does.
-    is_fence: bool,
+    is_barrier: bool,
 }
 
 impl<'a> Ordering<'a> {
@@ -75,10 +75,10 @@ impl Binder<'_> {
             if binder.is_describing() {
                 binder.bind_ordering(&clauses)?;
             }
-            if ordering.is_fence
+            if ordering.is_barrier
                 && (!is_correlated(&bound.plan) || may_vary(&bound.plan, Agreement::IdenticalRows))
             {
-                bound.plan = binder.factory.fence_plan(bound.plan)?;
+                bound.plan = binder.factory.add_barrier(bound.plan)?;
             }
             bound.plan = check_depth(binder.close_ctes(first_cte_index, bound.plan)?)?;
             Ok(bound)
@@ -136,7 +136,7 @@ impl Binder<'_> {
                 None => Some(1),
             };
         }
-        ordering.is_fence = !self.levels.is_empty()
+        ordering.is_barrier = !self.levels.is_empty()
             && (ordering.offset, ordering.limit) == (0, None)
             && query.offset.is_some();
         Ok(ordering)

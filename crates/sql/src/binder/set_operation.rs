@@ -77,9 +77,9 @@ impl Binder<'_> {
             (self.coerce_query(left, &types)?, self.coerce_query(right, &types)?);
         if *operator != SetOperator::Union && !self.is_in_factor_model {
             self.track_vectors(&left);
-            let confirm_fence = || self.context.confirm_fence(self.is_in_view);
-            left = self.factory.fence_set_operand(left, &confirm_fence)?;
-            right = self.factory.fence_set_operand(right, &confirm_fence)?;
+            let confirm_barrier = || self.context.confirm_barrier(self.is_in_view);
+            left = self.factory.add_set_operand_barrier(left, &confirm_barrier)?;
+            right = self.factory.add_set_operand_barrier(right, &confirm_barrier)?;
         }
         let is_intersection = *operator == SetOperator::Intersect;
         let plan = match operator {

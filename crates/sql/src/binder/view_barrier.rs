@@ -217,7 +217,7 @@ impl Binder<'_> {
         check_local_scope(name, &plan, &self.barrier.narrowed_tables)?;
         let is_subquery =
             |operator: &Plan| matches!(operator, Plan::Project { .. } | Plan::Aggregate(_));
-        self.factory.fence_subqueries(plan, &is_subquery, is_fallible, &|| true)
+        self.factory.add_subquery_barriers(plan, &is_subquery, is_fallible, &|| true)
     }
 
     pub(super) fn bind_guarded_relation(&mut self, name: &ast::ObjectName) -> Result<Relation> {

@@ -23,7 +23,7 @@ pub(super) async fn take_acceptance_file(context: &Context) -> Result<bool> {
 /// Removes the file at a start, unless the loaded log of the home already shows a loss. Blocking.
 pub(crate) fn discard_stale_acceptance(disk: &dyn Disk, state: &CopyState) {
     if state.log.condition.integrity != Integrity::Damaged
-        && state.log.get_evidence().watermark <= state.get_last_position()
+        && state.log.get_bounds().watermark <= state.get_last_position()
     {
         log_unused_file(remove_acceptance_file(disk));
     }

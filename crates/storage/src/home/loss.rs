@@ -17,7 +17,7 @@ use crate::local::state::CopyState;
 use crate::replica::pull_entries;
 use crate::survey::{CopyReport, list_unverified_nodes};
 
-pub(super) enum Verdict {
+pub(super) enum LossDecision {
     /// The home may start an incarnation of at least this number.
     Start { min_incarnation: u64 },
     /// The home has pulled entries, which may name other candidates.
@@ -38,7 +38,7 @@ impl LossCheck {
         copy: &LocalCopy,
         candidates: &[NodeId],
         reports: &BTreeMap<NodeId, CopyReport>,
-    ) -> Result<Verdict> {
+    ) -> Result<LossDecision> {
         let (result, position) = {
             let state = copy.read_state();
             let result =
@@ -57,10 +57,10 @@ impl LossCheck {
         let configuration = context.get_configuration();
         let loss = configuration.find_open_loss(context.node, position);
         if loss.is_none() && !self.is_accepted {
-            return result.map(|()| Verdict::Start { min_incarnation: 0 });
+            return result.map(|()| LossDecision::Start { min_incarnation: 0 });
         }
         if adopt_later_copy(context, copy, reports).await? {
-            return Ok(Verdict::Repeat);
+            return Ok(LossDecision::Repeat);
         }
         let state = copy.read_state();
         let has_all_writes = |loss: &PossibleLoss| {
@@ -70,16 +70,16 @@ impl LossCheck {
                 || list_unverified_nodes(reports, &nodes).is_empty()
         };
         if result.is_ok() && loss.is_some_and(has_all_writes) {
-            return Ok(Verdict::Start { min_incarnation: 0 });
+            return Ok(LossDecision::Start { min_incarnation: 0 });
         }
         tracing::warn!(
             last_entry = position.sequence,
             "continuing without any later acknowledged writes, as an operator has requested"
         );
-        let last_incarnation = position.max(state.log.get_evidence().watermark).incarnation;
+        let last_incarnation = position.max(state.log.get_bounds().watermark).incarnation;
         let min_incarnation = (last_incarnation + PossibleLoss::INCARNATION_MARGIN)
             .max(loss.map_or(0, |loss| loss.fork_incarnation));
-        Ok(Verdict::Start { min_incarnation })
+        Ok(LossDecision::Start { min_incarnation })
     }
 }
 
@@ -139,7 +139,7 @@ fn check_damaged_candidates(context: &Context, state: &CopyState) -> Result<()> 
     let has_dropped_candidate = !is_new_node
         && configuration.get_candidates(context.node).len() == 1
         && context.list_neighbours(context.node).len() > 1;
-    let last_position = state.get_last_position().max(state.log.get_evidence().watermark);
+    let last_position = state.get_last_position().max(state.log.get_bounds().watermark);
     if damaged.is_empty() || last_position.incarnation == 0 && !has_dropped_candidate {
         return Ok(());
     }
@@ -194,7 +194,7 @@ async fn adopt_later_copy(
 }
 
 fn check_watermark(context: &Context, state: &CopyState) -> Result<()> {
-    let (position, watermark) = (state.get_last_position(), state.log.get_evidence().watermark);
+    let (position, watermark) = (state.get_last_position(), state.log.get_bounds().watermark);
     // A configuration reaches a candidate before the home's disk, so one lost disk can lose it.
     // Each incarnation begins with one, and a change of the candidate list is another.
     let logged = &state.fragment.candidates;

@@ -11,7 +11,7 @@ use cutwise_types::{Error, NodeId, NodeSet, Result};
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout, timeout_at};
 
-use super::loss::{LossCheck, Verdict, check_lost_candidates};
+use super::loss::{LossCheck, LossDecision, check_lost_candidates};
 use super::witness::{check_for_unknown_handover, poll_witnesses};
 use crate::Position;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
@@ -50,8 +50,10 @@ pub(super) async fn reconcile_with_candidates(
             }
             Ok(Ok(candidates)) => {
                 match check_copy(context, copy, &candidates, &mut loss_check).await {
-                    Ok(Verdict::Start { min_incarnation }) => return (candidates, min_incarnation),
-                    Ok(Verdict::Repeat) => {}
+                    Ok(LossDecision::Start { min_incarnation }) => {
+                        return (candidates, min_incarnation);
+                    }
+                    Ok(LossDecision::Repeat) => {}
                     Err(error) => {
                         publish_error(copy, error);
                         backoff.wait_for_retry().await;
@@ -78,7 +80,7 @@ async fn check_copy(
     copy: &LocalCopy,
     candidates: &[NodeId],
     loss_check: &mut LossCheck,
-) -> Result<Verdict> {
+) -> Result<LossDecision> {
     let confirmation = copy.wait_until(|state| {
         let is_known = context.get_configuration().was_readable.is_some();
         (is_known || state.get_last_position() != Position::default()).into()

@@ -188,7 +188,7 @@ impl CopyState {
         min_incarnation: u64,
         nonce: u64,
     ) -> u64 {
-        let watermark = self.log.get_evidence().watermark;
+        let watermark = self.log.get_bounds().watermark;
         let incarnation =
             min_incarnation.max(self.get_last_position().max(watermark).incarnation + 1);
         let home = self.get_home_mut();

@@ -69,7 +69,7 @@ pub fn read_watermark(disk: &dyn Disk, home: NodeId) -> Result<Position> {
         &mut state,
         decode_records(&name, &disk.read_file(&name)?.unwrap_or_default())?.0,
     )?;
-    Ok(state.get_last_position().max(state.log.get_evidence().watermark))
+    Ok(state.get_last_position().max(state.log.get_bounds().watermark))
 }
 
 fn list_segment_ids(records: &[Record]) -> BTreeSet<SegmentId> {
@@ -137,7 +137,7 @@ fn replay_records(state: &mut CopyState, records: Vec<Record>) -> Result<()> {
                 }
             }
             Record::Confirmation(sequence) => state.confirm_entries(sequence)?,
-            Record::Evidence(evidence) => state.log.add_evidence(evidence),
+            Record::Bounds(bounds) => state.log.add_bounds(bounds),
         }
     }
     Ok(())

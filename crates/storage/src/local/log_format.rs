@@ -25,7 +25,7 @@ pub(crate) enum Record {
     Entry(Arc<Entry>),
     /// A candidate has the entries up to this sequence number. Only a home reads it.
     Confirmation(u64),
-    Evidence(Evidence),
+    Bounds(DurableLogBounds),
     /// Precedes the checkpoint that it belongs to.
     Lineage(Arc<Lineage>),
     Condition(Condition),
@@ -57,7 +57,7 @@ pub(crate) enum Integrity {
 
 /// Facts that a process may trust although its disk may be old.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Evidence {
+pub(crate) struct DurableLogBounds {
     /// This candidate was reconciled when it stored the seal of this catalog version. While that
     /// seal holds, the earlier records therefore have every entry that it has confirmed.
     pub seal_version: Option<u64>,
@@ -65,7 +65,7 @@ pub(crate) struct Evidence {
     pub watermark: Position,
 }
 
-impl Evidence {
+impl DurableLogBounds {
     pub fn merge_with(self, other: Self) -> Self {
         Self {
             seal_version: self.seal_version.max(other.seal_version),

@@ -11,7 +11,7 @@ use cutwise_types::{Error, Position, Result, SqlState, TableId};
 
 use super::LocalCopy;
 use super::log_format::{
-    Condition, Evidence, Integrity, Record, append_record, encode_checkpoint, get_log_name,
+    Condition, DurableLogBounds, Integrity, Record, append_record, encode_checkpoint, get_log_name,
 };
 use super::state::{CopyState, Role};
 use crate::context::Context;
@@ -34,8 +34,8 @@ pub(crate) struct LogState {
     /// The fetched rows that no durable checkpoint holds yet.
     pub unsynced_row_count: u64,
     unwritten: Vec<Arc<Entry>>,
-    evidence: Evidence,
-    has_unwritten_evidence: bool,
+    bounds: DurableLogBounds,
+    has_unwritten_bounds: bool,
     /// A change becomes durable with the next write.
     pub condition: Condition,
     written_condition: Condition,
@@ -52,7 +52,7 @@ struct LogBatch {
     entries: Vec<Arc<Entry>>,
     /// The segments of the entries after `confirmed_sequence`.
     pending_segment_ids: BTreeSet<SegmentId>,
-    evidence: Option<Evidence>,
+    bounds: Option<DurableLogBounds>,
     condition: Option<Condition>,
     confirmed_sequence: u64,
     last_sequence: u64,
@@ -106,20 +106,20 @@ impl LogState {
         (self.synced_generation, self.synced_sequence) = (self.generation, synced_sequence);
     }
 
-    pub fn get_evidence(&self) -> Evidence {
-        self.evidence
+    pub fn get_bounds(&self) -> DurableLogBounds {
+        self.bounds
     }
 
-    pub fn add_evidence(&mut self, evidence: Evidence) {
-        let merged = self.evidence.merge_with(evidence);
-        if merged != self.evidence {
-            (self.evidence, self.has_unwritten_evidence) = (merged, true);
+    pub fn add_bounds(&mut self, bounds: DurableLogBounds) {
+        let merged = self.bounds.merge_with(bounds);
+        if merged != self.bounds {
+            (self.bounds, self.has_unwritten_bounds) = (merged, true);
             self.generation += 1;
         }
     }
 
     pub fn raise_watermark(&mut self, watermark: Position) {
-        self.add_evidence(Evidence { watermark, seal_version: None });
+        self.add_bounds(DurableLogBounds { watermark, seal_version: None });
     }
 
     /// A checkpoint makes the change atomic with the entries that it describes.
@@ -222,7 +222,7 @@ fn take_batch(state: &mut CopyState) -> LogBatch {
         entries = writes.clone().map(|pending| pending.entry.clone()).collect();
     }
     let confirmed_sequence = state.fragment.position.sequence;
-    let needs_evidence = std::mem::take(&mut log.has_unwritten_evidence) || needs_checkpoint;
+    let needs_bounds = std::mem::take(&mut log.has_unwritten_bounds) || needs_checkpoint;
     let needs_condition = std::mem::replace(&mut log.written_condition, log.condition)
         != log.condition
         || needs_checkpoint;
@@ -234,7 +234,7 @@ fn take_batch(state: &mut CopyState) -> LogBatch {
             .clone()
             .flat_map(|pending| pending.entry.list_segment_ids())
             .collect(),
-        evidence: needs_evidence.then_some(log.evidence),
+        bounds: needs_bounds.then_some(log.bounds),
         condition: needs_condition.then_some(log.condition),
         confirmed_sequence,
         last_sequence: writes.next_back().map_or(confirmed_sequence, |last| last.position.sequence),
@@ -255,8 +255,8 @@ fn write_batch(disk: &dyn Disk, name: &str, batch: &LogBatch) -> Result<usize> {
         append_record(&mut output, &Record::Condition(condition));
     }
     append_record(&mut output, &Record::Confirmation(batch.confirmed_sequence));
-    if let Some(evidence) = batch.evidence {
-        append_record(&mut output, &Record::Evidence(evidence));
+    if let Some(bounds) = batch.bounds {
+        append_record(&mut output, &Record::Bounds(bounds));
     }
     if batch.checkpoint.is_some() {
         disk.replace_essential_file(name, &output)?;

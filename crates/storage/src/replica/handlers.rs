@@ -186,7 +186,7 @@ fn create_report(
 ) -> CandidateReport {
     let configuration = context.get_configuration();
     let seal = configuration.seals.get(&copy.home);
-    let evidence = state.log.get_evidence();
+    let bounds = state.log.get_bounds();
     CandidateReport {
         position: state.fragment.position,
         is_reconciled: state.is_reconciled(),
@@ -198,9 +198,9 @@ fn create_report(
         has_seal: seal.is_some(),
         seal_version: seal
             .and_then(|seal| seal.version)
-            .filter(|&version| evidence.seal_version == Some(version)),
+            .filter(|&version| bounds.seal_version == Some(version)),
         max_read_position: state.get_replica().get_max_read_position().unwrap_or_default(),
-        watermark: evidence.watermark,
+        watermark: bounds.watermark,
         fence,
         remaining_lease: copy.fences.read_value().compute_remaining_lease(),
     }

@@ -9,7 +9,7 @@ use cutwise_types::DataType;
 use itertools::Itertools;
 
 use super::{BlockSearch, SubPlan, list_product_columns};
-use crate::candidate::Candidate;
+use crate::alternative::PlanAlternative;
 use crate::hypergraph::AtomSet;
 use crate::joins::equal_values::{append_representation_keys, find_distinguished_columns};
 use crate::joins::measure::{CallList, Measure, Product, create_positive_test};
@@ -73,8 +73,8 @@ impl BlockSearch<'_> {
         let needed = self.list_needed_columns(atoms);
         let mut results = Vec::new();
         for mut sub_plan in sub_plans {
-            self.rename_partition_keys(&mut sub_plan.candidate, atoms);
-            let mut keys = sub_plan.candidate.profile.list_fields();
+            self.rename_partition_keys(&mut sub_plan.alternative, atoms);
+            let mut keys = sub_plan.alternative.profile.list_fields();
             keys.retain(|field| needed.contains(&field.id));
             let extremum = self.extract_extremum(&sub_plan, atoms, &mut keys);
             let should_aggregate = self.decide_aggregation(&sub_plan, atoms, &keys);
@@ -84,8 +84,8 @@ impl BlockSearch<'_> {
                     .copied()
                     .chain(list_product_columns(&sub_plan.products))
                     .collect();
-                let candidate = self.select_columns(&sub_plan.candidate, &columns);
-                results.push(SubPlan { candidate, ..sub_plan.clone() });
+                let alternative = self.select_columns(&sub_plan.alternative, &columns);
+                results.push(SubPlan { alternative, ..sub_plan.clone() });
             }
             if should_aggregate != Some(false) {
                 results.push(self.aggregate_sub_plan(sub_plan, atoms, keys, extremum));
@@ -124,8 +124,8 @@ impl BlockSearch<'_> {
     }
 
     /// Replaces each partition key by the column as which its variable travels.
-    fn rename_partition_keys(&self, candidate: &mut Rc<Candidate>, atoms: AtomSet) {
-        let profile = &candidate.profile;
+    fn rename_partition_keys(&self, alternative: &mut Rc<PlanAlternative>, atoms: AtomSet) {
+        let profile = &alternative.profile;
         let rename_key = |id: &ColumnId| {
             (self.block.variables.iter())
                 .find(|fields| fields.iter().any(|field| field.id == *id))
@@ -134,7 +134,7 @@ impl BlockSearch<'_> {
         };
         let keys = profile.partition_keys.as_ref().map(|ids| ids.iter().map(rename_key).collect());
         if keys != profile.partition_keys {
-            Rc::make_mut(candidate).profile.partition_keys = keys;
+            Rc::make_mut(alternative).profile.partition_keys = keys;
         }
     }
 
@@ -168,7 +168,7 @@ impl BlockSearch<'_> {
         if let Some(choice) = planner.policy.get_forced_choice(atoms) {
             return Some(choice);
         }
-        let profile = &sub_plan.candidate.profile;
+        let profile = &sub_plan.alternative.profile;
         let keys = profile.profile_keys(&keys.iter().map(Field::to_expr).collect_vec());
         if keys.iter().any(|key| key.estimate.is_nearly_unique) {
             return Some(false);
@@ -194,24 +194,24 @@ impl BlockSearch<'_> {
         // Without keys, a node with no input rows would still output one.
         let row_count = keys.is_empty().then(|| call_list.add_call(AggregateCall::count_rows()));
         call_list.calls.extend(extremum);
-        let mut candidate = self.planner.aggregate_partially(
-            &sub_plan.candidate,
+        let mut alternative = self.planner.aggregate_partially(
+            &sub_plan.alternative,
             self.build_group_keys(pass_fields(keys), atoms),
             call_list.calls,
         );
-        if let Plan::Aggregate(aggregate) = &mut Rc::make_mut(&mut candidate).operator {
+        if let Plan::Aggregate(aggregate) = &mut Rc::make_mut(&mut alternative).operator {
             aggregate.is_optional = true;
         }
         if let Some(row_count) = row_count {
             let filter = Plan::default().filter(create_positive_test(row_count));
-            let (profile, combine) = (candidate.profile.clone(), candidate.combine.clone());
-            candidate = Rc::new(Candidate {
+            let (profile, combine) = (alternative.profile.clone(), alternative.combine.clone());
+            alternative = Rc::new(PlanAlternative {
                 profile,
                 combine,
-                ..self.planner.derive_candidate(filter, &candidate)
+                ..self.planner.derive_alternative(filter, &alternative)
             });
         }
-        SubPlan { candidate, products, ..sub_plan }
+        SubPlan { alternative, products, ..sub_plan }
     }
 
     pub(super) fn sum_products(

@@ -9,7 +9,7 @@ use cutwise_types::Result;
 use itertools::Itertools;
 
 use super::{BlockSearch, SubPlan, list_product_columns, plan_key_set, plan_witness};
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::estimation::reduction::Reductions;
 use crate::hypergraph::AtomSet;
 use crate::joins::filter_passes::has_limit;
@@ -24,9 +24,9 @@ impl BlockSearch<'_> {
     pub(super) fn relocate_atom(
         &self,
         atom: usize,
-        variants: &[Rc<Candidate>],
-        atom_rows: &[Candidates],
-    ) -> Candidates {
+        variants: &[Rc<PlanAlternative>],
+        atom_rows: &[PlanAlternatives],
+    ) -> PlanAlternatives {
         let (block, atoms) = (&self.block, AtomSet::single(atom));
         if block.atoms.len() == 2 || block.get_dependency(atoms).is_some() {
             return Vec::new();
@@ -41,7 +41,7 @@ impl BlockSearch<'_> {
     }
 
     /// Plans the rows of atom `index` from `plan`, which is its own plan or a subset of that.
-    pub(super) fn plan_atom_rows(&self, index: usize, plan: &Plan) -> Result<Candidates> {
+    pub(super) fn plan_atom_rows(&self, index: usize, plan: &Plan) -> Result<PlanAlternatives> {
         let (planner, atom, atoms) =
             (self.planner, &self.block.atoms[index], AtomSet::single(index));
         let mut needed = self.list_needed_columns(atoms);
@@ -59,7 +59,7 @@ impl BlockSearch<'_> {
         } else {
             needed.extend(list_product_columns(&self.build_atom_products(atoms)));
             let predicate = Expr::join_conjuncts(self.list_new_conditions(atoms, &[]));
-            let select_rows = |input: &Rc<Candidate>| {
+            let select_rows = |input: &Rc<PlanAlternative>| {
                 let projected = planner.apply_project(input, atom.columns.clone());
                 let conjuncts =
                     self.list_null_tests(&projected).into_iter().chain([predicate.clone()]);
@@ -73,8 +73,8 @@ impl BlockSearch<'_> {
         if self.block.atoms.len() == 1 {
             return Ok(rows);
         }
-        for candidate in &mut rows {
-            Rc::make_mut(candidate).profile.reductions = Reductions::for_atom(index);
+        for alternative in &mut rows {
+            Rc::make_mut(alternative).profile.reductions = Reductions::for_atom(index);
         }
         if has_limit(plan) && planner.has_search_budget() {
             // The keys that filter or relocate other atoms must come from the rows that are joined.
@@ -88,7 +88,7 @@ impl BlockSearch<'_> {
     }
 
     /// Lists tests for the join keys that are NULL in many of an atom's `rows`.
-    fn list_null_tests(&self, rows: &Candidate) -> Vec<Expr> {
+    fn list_null_tests(&self, rows: &PlanAlternative) -> Vec<Expr> {
         (self.block.variables.iter().flatten())
             .filter_map(|field| rows.profile.find_column(field.id))
             .filter(|column| 1.0 - column.estimate.null_fraction <= MAX_MATCHED_SHARE)
@@ -102,12 +102,12 @@ impl BlockSearch<'_> {
         products
     }
 
-    pub(super) fn create_leaves(&self, index: usize, variants: Candidates) -> Vec<SubPlan> {
+    pub(super) fn create_leaves(&self, index: usize, variants: PlanAlternatives) -> Vec<SubPlan> {
         let atoms = AtomSet::single(index);
         let (products, trace) =
             (Rc::new(self.build_atom_products(atoms)), Rc::new(JoinTrace::Atom(index)));
         let create_leaf =
-            |candidate| SubPlan { candidate, products: products.clone(), trace: trace.clone() };
+            |alternative| SubPlan { alternative, products: products.clone(), trace: trace.clone() };
         let leaves = variants.into_iter().map(create_leaf).collect();
         let is_key_set = self
             .block
@@ -122,9 +122,9 @@ impl BlockSearch<'_> {
 
     pub(super) fn select_columns(
         &self,
-        input: &Rc<Candidate>,
+        input: &Rc<PlanAlternative>,
         ids: &BTreeSet<ColumnId>,
-    ) -> Rc<Candidate> {
+    ) -> Rc<PlanAlternative> {
         let mut fields = input.profile.list_fields();
         fields.retain(|field| ids.contains(&field.id));
         self.planner.select_fields(input, fields)

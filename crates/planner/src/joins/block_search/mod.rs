@@ -16,7 +16,7 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, Result};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::hypergraph::AtomSet;
 use crate::joins::block::Block;
 use crate::joins::equal_values::append_representation_keys;
@@ -29,13 +29,13 @@ use crate::strategies::prefix_join::plan_prefix_join;
 
 /// A partial aggregate, and the projection that finishes it once its groups are merged.
 pub struct PartialAggregate {
-    pub candidate: Rc<Candidate>,
+    pub alternative: Rc<PlanAlternative>,
     pub results: Vec<(ColumnId, Expr)>,
 }
 
 #[derive(Clone)]
 struct SubPlan {
-    candidate: Rc<Candidate>,
+    alternative: Rc<PlanAlternative>,
     /// One for each measure.
     products: Rc<Vec<Product>>,
     trace: Rc<JoinTrace>,
@@ -55,25 +55,25 @@ struct BlockSearch<'a> {
 }
 
 /// Plans a tree of joins whose rows are all output.
-pub fn plan_join_rows(planner: &Planner, plan: &Plan) -> Result<Candidates> {
+pub fn plan_join_rows(planner: &Planner, plan: &Plan) -> Result<PlanAlternatives> {
     let block = Block::new(planner, plan, false)?;
     let outputs =
         plan.get_fields().iter().map(|field| (field.id, block.resolve(&field.to_expr()))).collect();
     let search = BlockSearch::new(block, outputs, Vec::new(), false);
     let project = |root: &SubPlan| {
-        search.attach_trace(planner.apply_project(&root.candidate, search.outputs.clone()), root)
+        search.attach_trace(planner.apply_project(&root.alternative, search.outputs.clone()), root)
     };
-    Ok(planner.prune_candidates(search.run()?.iter().map(project).collect()))
+    Ok(planner.prune_alternatives(search.run()?.iter().map(project).collect()))
 }
 
 /// Plans `input` for a consumer that ignores identical rows. The result may have more columns.
-pub fn plan_row_set(planner: &Planner, input: &Plan) -> Result<Candidates> {
+pub fn plan_row_set(planner: &Planner, input: &Plan) -> Result<PlanAlternatives> {
     let keys = append_representation_keys(planner, pass_fields(input.get_fields()), |_| true);
     plan_key_set(planner, input, &keys)
 }
 
 /// Plans `input` for a consumer that tests only whether it has a row.
-fn plan_witness(planner: &Planner, input: &Plan) -> Result<Candidates> {
+fn plan_witness(planner: &Planner, input: &Plan) -> Result<PlanAlternatives> {
     let rows = plan_key_set(planner, input, &[])?;
     let input = input.clone().select_fields(Vec::new());
     let prefix_join = plan_prefix_join(planner, &input, &[], 1, &*planner.gather_cheapest(&rows)?)?;
@@ -85,10 +85,10 @@ fn plan_key_set(
     planner: &Planner,
     input: &Plan,
     columns: &[(ColumnId, Expr)],
-) -> Result<Candidates> {
+) -> Result<PlanAlternatives> {
     if !columns.is_empty() {
         let partials = plan_partial_aggregate(planner, input, columns, &[])?;
-        return Ok(partials.into_iter().map(|partial| partial.candidate).collect());
+        return Ok(partials.into_iter().map(|partial| partial.alternative).collect());
     }
     // A constant key gives no row for no input, unlike an aggregate without keys.
     plan_key_set(
@@ -121,15 +121,16 @@ pub fn plan_partial_aggregate(
             group_by.iter().map(|(id, key)| (*id, Expr::column(*id, key.get_type().clone())));
         let results =
             keys.chain(calls.iter().map(|(id, call)| (*id, call.build_result(&totals)))).collect();
-        let mut rows = root.candidate.clone();
+        let mut rows = root.alternative.clone();
         if calls.is_empty() && group_by.iter().all(|(_, key)| key.is_constant()) {
             rows = planner.apply_operator(Plan::default().sort(Vec::new(), 0, Some(1)), &rows);
         }
-        let candidate = planner.aggregate_partially(&rows, search.outputs.clone(), call_list.calls);
-        PartialAggregate { candidate: search.attach_trace(candidate, root), results }
+        let alternative =
+            planner.aggregate_partially(&rows, search.outputs.clone(), call_list.calls);
+        PartialAggregate { alternative: search.attach_trace(alternative, root), results }
     };
     Ok(planner
-        .prune_items(search.run()?.iter().map(aggregate).collect(), |partial| &partial.candidate))
+        .prune_items(search.run()?.iter().map(aggregate).collect(), |partial| &partial.alternative))
 }
 
 impl<'a> BlockSearch<'a> {
@@ -168,8 +169,8 @@ impl<'a> BlockSearch<'a> {
             variants.extend(self.relocate_atom(atom, &variants, &atom_rows));
             let leaves = self.create_leaves(atom, variants);
             summaries.push(AtomSummary {
-                row_count: leaves[0].candidate.profile.row_count,
-                is_fragmented: leaves[0].candidate.nodes.len() > 1,
+                row_count: leaves[0].alternative.profile.row_count,
+                is_fragmented: leaves[0].alternative.nodes.len() > 1,
                 has_output_key: (self.outputs.iter())
                     .any(|(_, expr)| block.find_atoms(expr).contains(atom)),
             });
@@ -222,7 +223,7 @@ impl<'a> BlockSearch<'a> {
             joins = self.prune_sub_plans(joins);
         }
         joins.retain(|join| {
-            is_required || self.planner.may_improve(&join.candidate.cost, &[&join.candidate])
+            is_required || self.planner.may_improve(&join.alternative.cost, &[&join.alternative])
         });
         if atoms != self.block.get_all_atoms() {
             joins = self.eliminate_columns(joins, atoms);
@@ -239,7 +240,7 @@ impl<'a> BlockSearch<'a> {
         let get_score = |atoms: AtomSet| {
             let scores = sub_plans[&atoms]
                 .iter()
-                .map(|sub_plan| self.planner.estimate_final_score(&sub_plan.candidate));
+                .map(|sub_plan| self.planner.estimate_final_score(&sub_plan.alternative));
             scores.reduce(f64::min)
         };
         let score_set = |atoms: AtomSet| {
@@ -264,7 +265,7 @@ impl<'a> BlockSearch<'a> {
     }
 
     fn prune_sub_plans(&self, sub_plans: Vec<SubPlan>) -> Vec<SubPlan> {
-        self.planner.prune_items(sub_plans, |sub_plan| &sub_plan.candidate)
+        self.planner.prune_items(sub_plans, |sub_plan| &sub_plan.alternative)
     }
 
     fn find_first_column<'b>(&self, variable: &'b [Field], atoms: AtomSet) -> Option<&'b Field> {
@@ -306,12 +307,16 @@ impl<'a> BlockSearch<'a> {
         }
     }
 
-    fn attach_trace(&self, candidate: Rc<Candidate>, root: &SubPlan) -> Rc<Candidate> {
+    fn attach_trace(
+        &self,
+        alternative: Rc<PlanAlternative>,
+        root: &SubPlan,
+    ) -> Rc<PlanAlternative> {
         if self.block.atoms.len() == 1 {
-            return candidate;
+            return alternative;
         }
         let trace = BlockTrace { description: self.description.clone(), joins: root.trace.clone() };
-        Rc::new(Candidate { trace: Some(Rc::new(trace)), ..Rc::unwrap_or_clone(candidate) })
+        Rc::new(PlanAlternative { trace: Some(Rc::new(trace)), ..Rc::unwrap_or_clone(alternative) })
     }
 }
 

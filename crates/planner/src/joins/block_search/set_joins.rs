@@ -7,7 +7,7 @@ use cutwise_expression::{Expr, Field, Function};
 use itertools::{Itertools, izip};
 
 use super::{BlockSearch, SubPlan, SubPlans};
-use crate::candidate::Candidates;
+use crate::alternative::PlanAlternatives;
 use crate::hypergraph::AtomSet;
 use crate::joins::measure::{Product, coalesce_count};
 use crate::output::explain::JoinTrace;
@@ -37,35 +37,41 @@ impl BlockSearch<'_> {
         for (left, right) in
             sub_plans[&left_atoms].iter().cartesian_product(&sub_plans[&right_atoms])
         {
-            let (cost, _) = join_input_costs(&[left.candidate.clone(), right.candidate.clone()]);
-            if !(planner.may_improve(&cost, &[&left.candidate, &right.candidate])
+            let (cost, _) =
+                join_input_costs(&[left.alternative.clone(), right.alternative.clone()]);
+            if !(planner.may_improve(&cost, &[&left.alternative, &right.alternative])
                 || needs_join && joins.is_empty())
             {
                 continue;
             }
             let products =
                 Rc::new(self.multiply_products((left, left_atoms), (right, right_atoms)));
-            let mut add_joins = |candidates: Candidates, parent: &SubPlan, child: &SubPlan| {
-                joins.extend(candidates.iter().map(|candidate| SubPlan {
-                    candidate: planner.apply_filter(candidate, predicate.clone()),
-                    products: products.clone(),
-                    trace: Rc::new(JoinTrace::Join(
-                        parent.trace.clone(),
-                        child.trace.clone(),
-                        candidate.nodes.clone(),
-                    )),
-                }));
-            };
-            add_joins(join_at_left(planner, &join, &left.candidate, &right.candidate), left, right);
+            let mut add_joins =
+                |alternatives: PlanAlternatives, parent: &SubPlan, child: &SubPlan| {
+                    joins.extend(alternatives.iter().map(|alternative| SubPlan {
+                        alternative: planner.apply_filter(alternative, predicate.clone()),
+                        products: products.clone(),
+                        trace: Rc::new(JoinTrace::Join(
+                            parent.trace.clone(),
+                            child.trace.clone(),
+                            alternative.nodes.clone(),
+                        )),
+                    }));
+                };
+            add_joins(
+                join_at_left(planner, &join, &left.alternative, &right.alternative),
+                left,
+                right,
+            );
             if let Some(swapped_join) = &swapped_join {
                 add_joins(
-                    join_at_left(planner, swapped_join, &right.candidate, &left.candidate),
+                    join_at_left(planner, swapped_join, &right.alternative, &left.alternative),
                     right,
                     left,
                 );
             }
             add_joins(
-                join_elsewhere(planner, &join, &left.candidate, &right.candidate),
+                join_elsewhere(planner, &join, &left.alternative, &right.alternative),
                 left,
                 right,
             );

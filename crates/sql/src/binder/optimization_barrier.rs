@@ -1,6 +1,6 @@
 //! Keeps fallible expressions away from the rows that a subquery omits.
 //!
-//! A condition moves into a subquery, and takes the definitions of its columns with it. A *fence*
+//! A condition moves into a subquery, and takes the definitions of its columns with it. An *optimization barrier*
 //! makes the subquery a relation of its own, which no fallible expression enters.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -121,19 +121,19 @@ impl Conditions {
 }
 
 impl PlanFactory {
-    pub(super) fn fence_plan(&mut self, mut plan: Plan) -> Result<Plan> {
+    pub(super) fn add_barrier(&mut self, mut plan: Plan) -> Result<Plan> {
         let relation = self.extract_relation(&mut plan)?;
         Ok(bind_relation(Some(relation), plan))
     }
 
-    /// Fences each operator of `plan` that `is_subquery`, if a condition above it could evaluate a call
+    /// Puts a barrier on each operator of `plan` that `is_subquery`, if a condition above it could evaluate a call
     /// that `is_fallible` on a row that it omits.
-    pub(super) fn fence_subqueries(
+    pub(super) fn add_subquery_barriers(
         &mut self,
         plan: Plan,
         is_subquery: &dyn Fn(&Plan) -> bool,
         is_fallible: fn(&Expr) -> bool,
-        confirm_fence: &dyn Fn() -> bool,
+        confirm_barrier: &dyn Fn() -> bool,
     ) -> Result<Plan> {
         let mut has_fallible_call = false;
         plan.visit_operators(&mut |operator| {
@@ -144,43 +144,43 @@ impl PlanFactory {
         if !has_fallible_call {
             return Ok(plan);
         }
-        self.fence_below(
+        self.add_barriers_below(
             Conditions::new(is_fallible, ColumnSet::new()),
             plan,
             is_subquery,
-            confirm_fence,
+            confirm_barrier,
         )
     }
 
-    /// Fences an operand of `INTERSECT` or `EXCEPT`, whose columns all become join keys, if it needs it.
-    pub(super) fn fence_set_operand(
+    /// Puts a barrier on an operand of `INTERSECT` or `EXCEPT`, whose columns all become join keys, if it needs it.
+    pub(super) fn add_set_operand_barrier(
         &mut self,
         plan: Plan,
-        confirm_fence: &dyn Fn() -> bool,
+        confirm_barrier: &dyn Fn() -> bool,
     ) -> Result<Plan> {
         let conditions = Conditions::new(requires_valid_values, get_column_set(&plan));
-        if conditions.can_reach_omitted_rows(&plan, false) && confirm_fence() {
-            self.fence_plan(plan)
+        if conditions.can_reach_omitted_rows(&plan, false) && confirm_barrier() {
+            self.add_barrier(plan)
         } else {
             Ok(plan)
         }
     }
 
-    fn fence_below(
+    fn add_barriers_below(
         &mut self,
         mut conditions: Conditions,
         mut plan: Plan,
         is_subquery: &dyn Fn(&Plan) -> bool,
-        confirm_fence: &dyn Fn() -> bool,
+        confirm_barrier: &dyn Fn() -> bool,
     ) -> Result<Plan> {
         cutwise_runtime::check_cancellation()?;
         if let Plan::Marginals(_) = plan {
             return Ok(plan);
         }
-        let needs_fence = is_subquery(&plan)
+        let needs_barrier = is_subquery(&plan)
             && conditions.can_reach_omitted_rows(&plan, false)
-            && confirm_fence();
-        if needs_fence {
+            && confirm_barrier();
+        if needs_barrier {
             conditions = Conditions::new(conditions.is_fallible, ColumnSet::new());
         }
         if let Plan::Filter { .. } | Plan::Join(_) = plan {
@@ -195,9 +195,13 @@ impl PlanFactory {
             input_conditions[0] = conditions.translate_correlation(&plan, join);
         }
         for (input, conditions) in plan.list_children_mut().into_iter().zip(input_conditions) {
-            *input =
-                self.fence_below(conditions, std::mem::take(input), is_subquery, confirm_fence)?;
+            *input = self.add_barriers_below(
+                conditions,
+                std::mem::take(input),
+                is_subquery,
+                confirm_barrier,
+            )?;
         }
-        if needs_fence { self.fence_plan(plan) } else { Ok(plan) }
+        if needs_barrier { self.add_barrier(plan) } else { Ok(plan) }
     }
 }

@@ -1,6 +1,6 @@
-//! Candidates: sub-plans that are placed on nodes, with their estimates and cost.
+//! PlanAlternatives: sub-plans that are placed on nodes, with their estimates and cost.
 //!
-//! Candidates share their inputs, so the search builds one without copying a subtree.
+//! PlanAlternatives share their inputs, so the search builds one without copying a subtree.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
@@ -21,10 +21,10 @@ use crate::planner::Planner;
 use crate::sharing::{SharedCosts, join_input_costs};
 
 #[derive(Clone)]
-pub struct Candidate {
+pub struct PlanAlternative {
     /// Its children are placeholders for `inputs`.
     pub operator: Plan,
-    pub inputs: Vec<Rc<Candidate>>,
+    pub inputs: Vec<Rc<PlanAlternative>>,
     /// The nodes on which the operator is active. Never empty.
     pub nodes: Rc<NodeSet>,
     pub profile: Profile,
@@ -42,7 +42,7 @@ pub struct Candidate {
     pub trace: Option<Rc<BlockTrace>>,
 }
 
-pub type Candidates = Vec<Rc<Candidate>>;
+pub type PlanAlternatives = Vec<Rc<PlanAlternative>>;
 
 pub fn compute_hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
@@ -50,7 +50,7 @@ pub fn compute_hash(value: impl Hash) -> u64 {
     hasher.finish()
 }
 
-impl Candidate {
+impl PlanAlternative {
     pub fn get_only_node(&self) -> Option<NodeId> {
         self.nodes.first().filter(|_| self.nodes.len() == 1)
     }
@@ -96,14 +96,14 @@ impl Candidate {
 
 impl Planner<'_> {
     /// Returns an operator that starts when all `inputs` have finished, and costs nothing itself.
-    pub fn create_candidate(
+    pub fn create_alternative(
         &self,
         operator: Plan,
-        inputs: Candidates,
+        inputs: PlanAlternatives,
         nodes: Rc<NodeSet>,
         profile: Profile,
-    ) -> Candidate {
-        self.search.count_candidate();
+    ) -> PlanAlternative {
+        self.search.count_alternative();
         let (mut cost, shared_costs) = join_input_costs(&inputs);
         if inputs.is_empty() {
             cost.latency_seconds =
@@ -111,7 +111,7 @@ impl Planner<'_> {
         }
         let lineage = inputs.iter().map(|input| input.lineage).fold(0, u64::wrapping_add);
         let combine = Combine::Concatenate;
-        Candidate {
+        PlanAlternative {
             operator,
             inputs,
             nodes,
@@ -126,7 +126,7 @@ impl Planner<'_> {
         }
     }
 
-    pub fn create_scan(&self, scan: &Scan) -> Rc<Candidate> {
+    pub fn create_scan(&self, scan: &Scan) -> Rc<PlanAlternative> {
         if scan.homes.is_empty() {
             return self.create_leaf(Plan::empty(scan.get_fields()), 0.0);
         }
@@ -134,41 +134,50 @@ impl Planner<'_> {
         let mut profile = profile_scan(scan, statistics.as_ref(), self.names.allocate_index());
         self.estimator.match_factors.apply_to_scan(&mut profile);
         let nodes = Rc::new(scan.homes.clone());
-        let mut candidate =
-            self.create_candidate(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);
-        candidate.cost.add_compute(estimate_scan_seconds(&candidate.profile));
-        candidate.lineage = compute_hash((scan.table, &scan.columns));
-        self.estimator.apply_feedback(candidate)
+        let mut alternative =
+            self.create_alternative(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);
+        alternative.cost.add_compute(estimate_scan_seconds(&alternative.profile));
+        alternative.lineage = compute_hash((scan.table, &scan.columns));
+        self.estimator.apply_feedback(alternative)
     }
 
-    pub fn create_filtered_scan(&self, scan: &Scan, predicate: &Expr) -> Rc<Candidate> {
+    pub fn create_filtered_scan(&self, scan: &Scan, predicate: &Expr) -> Rc<PlanAlternative> {
         let mut input = self.create_scan(scan);
         let skipped_share = 1.0 - estimate_read_share(&input.profile, predicate);
         let scan_seconds = input.cost.compute_seconds;
         Rc::make_mut(&mut input).cost.add_compute(-skipped_share * scan_seconds);
-        let mut candidate =
-            self.derive_candidate(Plan::default().filter(predicate.clone()), &input);
-        let filter_seconds = candidate.cost.compute_seconds - input.cost.compute_seconds;
-        candidate.cost.add_compute(-skipped_share * filter_seconds);
-        self.estimator.apply_scan_size(scan, predicate, &input.profile, &mut candidate.profile);
-        self.estimator.apply_feedback(candidate)
+        let mut alternative =
+            self.derive_alternative(Plan::default().filter(predicate.clone()), &input);
+        let filter_seconds = alternative.cost.compute_seconds - input.cost.compute_seconds;
+        alternative.cost.add_compute(-skipped_share * filter_seconds);
+        self.estimator.apply_scan_size(scan, predicate, &input.profile, &mut alternative.profile);
+        self.estimator.apply_feedback(alternative)
     }
 
     /// Places an operator without inputs on the coordinator.
-    pub fn create_leaf(&self, operator: Plan, row_count: f64) -> Rc<Candidate> {
+    pub fn create_leaf(&self, operator: Plan, row_count: f64) -> Rc<PlanAlternative> {
         let fields = operator.get_fields();
         let profile = Profile::guess(&fields, row_count);
-        let candidate =
-            self.create_candidate(operator, Vec::new(), self.coordinator_nodes.clone(), profile);
-        self.estimator.apply_feedback(Candidate { lineage: compute_hash(fields), ..candidate })
+        let alternative =
+            self.create_alternative(operator, Vec::new(), self.coordinator_nodes.clone(), profile);
+        self.estimator
+            .apply_feedback(PlanAlternative { lineage: compute_hash(fields), ..alternative })
     }
 
     /// Runs the unary `operator` on each node of `input`.
-    pub fn apply_operator(&self, operator: Plan, input: &Rc<Candidate>) -> Rc<Candidate> {
-        self.estimator.apply_feedback(self.derive_candidate(operator, input))
+    pub fn apply_operator(
+        &self,
+        operator: Plan,
+        input: &Rc<PlanAlternative>,
+    ) -> Rc<PlanAlternative> {
+        self.estimator.apply_feedback(self.derive_alternative(operator, input))
     }
 
-    pub fn derive_candidate(&self, operator: Plan, input: &Rc<Candidate>) -> Candidate {
+    pub fn derive_alternative(
+        &self,
+        operator: Plan,
+        input: &Rc<PlanAlternative>,
+    ) -> PlanAlternative {
         let profile = derive_profile(&operator, &input.profile);
         let seconds = self.cpu.estimate_operator_seconds(&operator, input, &profile);
         let lineage = match &operator {
@@ -176,14 +185,18 @@ impl Planner<'_> {
             Plan::Sort { limit, .. } => compute_hash(limit),
             other => compute_hash(std::mem::discriminant(other)),
         };
-        let mut candidate =
-            self.create_candidate(operator, vec![input.clone()], input.nodes.clone(), profile);
-        candidate.cost.add_compute(seconds);
-        candidate.lineage = candidate.lineage.wrapping_add(lineage);
-        candidate
+        let mut alternative =
+            self.create_alternative(operator, vec![input.clone()], input.nodes.clone(), profile);
+        alternative.cost.add_compute(seconds);
+        alternative.lineage = alternative.lineage.wrapping_add(lineage);
+        alternative
     }
 
-    pub fn apply_filter(&self, input: &Rc<Candidate>, predicate: Expr) -> Rc<Candidate> {
+    pub fn apply_filter(
+        &self,
+        input: &Rc<PlanAlternative>,
+        predicate: Expr,
+    ) -> Rc<PlanAlternative> {
         if predicate.is_true() {
             return input.clone();
         }
@@ -192,9 +205,9 @@ impl Planner<'_> {
 
     pub fn apply_project(
         &self,
-        input: &Rc<Candidate>,
+        input: &Rc<PlanAlternative>,
         columns: Vec<(ColumnId, Expr)>,
-    ) -> Rc<Candidate> {
+    ) -> Rc<PlanAlternative> {
         let input_ids = input.profile.columns.iter().map(|column| Some(column.field.id));
         let passed_ids =
             columns.iter().map(|(id, expr)| expr.as_column().filter(|source| source == id));
@@ -204,26 +217,35 @@ impl Planner<'_> {
         self.apply_operator(Plan::default().project(columns), input)
     }
 
-    pub fn select_fields(&self, input: &Rc<Candidate>, fields: Vec<Field>) -> Rc<Candidate> {
+    pub fn select_fields(
+        &self,
+        input: &Rc<PlanAlternative>,
+        fields: Vec<Field>,
+    ) -> Rc<PlanAlternative> {
         self.apply_project(input, pass_fields(fields))
     }
 
     /// Aggregates on each node with mergeable `calls`.
     pub fn aggregate_partially(
         &self,
-        input: &Rc<Candidate>,
+        input: &Rc<PlanAlternative>,
         group_by: Vec<(ColumnId, Expr)>,
         calls: Vec<(ColumnId, AggregateCall)>,
-    ) -> Rc<Candidate> {
+    ) -> Rc<PlanAlternative> {
         let functions = calls.iter().map(|(_, call)| call.function.get_merge_function());
         let combine = Combine::Merge { key_count: group_by.len(), functions: functions.collect() };
-        let candidate = self.derive_candidate(Plan::default().aggregate(group_by, calls), input);
-        self.estimator.apply_feedback(Candidate { combine, ..candidate })
+        let alternative =
+            self.derive_alternative(Plan::default().aggregate(group_by, calls), input);
+        self.estimator.apply_feedback(PlanAlternative { combine, ..alternative })
     }
 
     /// Lets an exchange combine `subset`, which has some rows of `source`, as it would `source`.
-    pub fn inherit_combine(&self, subset: Rc<Candidate>, source: &Candidate) -> Rc<Candidate> {
-        self.estimator.apply_feedback(Candidate {
+    pub fn inherit_combine(
+        &self,
+        subset: Rc<PlanAlternative>,
+        source: &PlanAlternative,
+    ) -> Rc<PlanAlternative> {
+        self.estimator.apply_feedback(PlanAlternative {
             combine: source.combine.clone(),
             ..Rc::unwrap_or_clone(subset)
         })
@@ -233,40 +255,41 @@ impl Planner<'_> {
     pub fn apply_join(
         &self,
         join: &Join,
-        left: &Rc<Candidate>,
-        right: &Rc<Candidate>,
-    ) -> Rc<Candidate> {
+        left: &Rc<PlanAlternative>,
+        right: &Rc<PlanAlternative>,
+    ) -> Rc<PlanAlternative> {
         let profile = left.profile.join(&right.profile, join);
-        self.estimator.apply_feedback(self.create_join_candidate(join, left, right, profile))
+        self.estimator.apply_feedback(self.create_join_alternative(join, left, right, profile))
     }
 
-    pub fn create_join_candidate(
+    pub fn create_join_alternative(
         &self,
         join: &Join,
-        left: &Rc<Candidate>,
-        right: &Rc<Candidate>,
+        left: &Rc<PlanAlternative>,
+        right: &Rc<PlanAlternative>,
         profile: Profile,
-    ) -> Candidate {
+    ) -> PlanAlternative {
         let seconds =
             self.cpu.estimate_join_seconds(join, [&left.profile, &right.profile], &profile);
         let (operator, inputs) =
             (Plan::Join(Box::new(join.clone())), vec![left.clone(), right.clone()]);
-        let mut candidate = self.create_candidate(operator, inputs, left.nodes.clone(), profile);
-        candidate.cost.add_compute(seconds);
-        candidate
+        let mut alternative =
+            self.create_alternative(operator, inputs, left.nodes.clone(), profile);
+        alternative.cost.add_compute(seconds);
+        alternative
     }
 
     /// Reads `value` under the names `fields`. Only its latency is charged; `create_let` adds the rest.
     pub fn create_reference(
         &self,
         id: RelationId,
-        value: &Candidate,
+        value: &PlanAlternative,
         fields: Vec<Field>,
-    ) -> Rc<Candidate> {
+    ) -> Rc<PlanAlternative> {
         let renames = fields.iter().zip(&value.profile.columns);
         let renames: Vec<_> =
             renames.map(|(field, column)| (field.id, column.field.to_expr())).collect();
-        Rc::new(Candidate {
+        Rc::new(PlanAlternative {
             operator: Plan::Reference { id, fields },
             inputs: Vec::new(),
             nodes: value.nodes.clone(),
@@ -284,14 +307,18 @@ impl Planner<'_> {
     pub fn create_let(
         &self,
         id: RelationId,
-        value: &Rc<Candidate>,
-        body: &Rc<Candidate>,
-    ) -> Rc<Candidate> {
+        value: &Rc<PlanAlternative>,
+        body: &Rc<PlanAlternative>,
+    ) -> Rc<PlanAlternative> {
         let operator = Plan::Let { id, value: Box::default(), body: Box::default() };
         let inputs = vec![value.clone(), body.clone()];
         // A directory is a shared value, which is not visible outside its `Let`.
         let profile = Profile { partitioner: None, ..body.profile.clone() };
-        let candidate = self.create_candidate(operator, inputs, body.nodes.clone(), profile);
-        Rc::new(Candidate { lineage: body.lineage, combine: body.combine.clone(), ..candidate })
+        let alternative = self.create_alternative(operator, inputs, body.nodes.clone(), profile);
+        Rc::new(PlanAlternative {
+            lineage: body.lineage,
+            combine: body.combine.clone(),
+            ..alternative
+        })
     }
 }
