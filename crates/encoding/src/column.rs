@@ -41,6 +41,10 @@ pub(crate) fn write_column(writer: &mut BitWriter, column: &Column) {
             writer.write_gamma(GENERIC_TAG);
             write_values(writer, values);
         }
+        ColumnData::Interval { .. } => {
+            writer.write_gamma(GENERIC_TAG);
+            write_values(writer, &column.to_values());
+        }
         _ => {
             let (mapping, integers) =
                 IntegerMapping::map_column(&column).expect("the column has a fixed width");

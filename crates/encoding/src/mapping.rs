@@ -32,7 +32,7 @@ pub enum IntegerMapping {
 
 impl IntegerMapping {
     /// Maps a fixed-width column to integers. A NULL row repeats a neighbouring value, which
-    /// widens no range and ends no run. Returns `None` for text and generic columns.
+    /// widens no range and ends no run. Returns `None` for text, interval and generic columns.
     pub fn map_column(column: &Column) -> Option<(Self, Vec<i64>)> {
         let nulls = column.nulls.as_deref();
         Some(match &column.data {
@@ -44,7 +44,9 @@ impl IntegerMapping {
                 (Self::Decimal { scale: *scale }, fill_nulls(mantissas, nulls))
             }
             ColumnData::Float(values) => map_floats(&fill_nulls(values, nulls)),
-            ColumnData::Text { .. } | ColumnData::Generic(_) => return None,
+            ColumnData::Text { .. } | ColumnData::Generic(_) | ColumnData::Interval { .. } => {
+                return None;
+            }
         })
     }
 

@@ -89,7 +89,9 @@ pub fn evaluate_distinct(
     }
     match input.data {
         ColumnData::Text { .. } => {}
-        ColumnData::Boolean(_) | ColumnData::Generic(_) => return Ok(None),
+        ColumnData::Boolean(_) | ColumnData::Generic(_) | ColumnData::Interval { .. } => {
+            return Ok(None);
+        }
         _ if cost < LOOKUP_COST => return Ok(None),
         _ => {}
     }
@@ -274,7 +276,7 @@ impl Memo {
     }
 
     fn append_results(&mut self, added: Column) {
-        use ColumnData::{Boolean, Decimal, Float, Generic, Integer, Text};
+        use ColumnData::{Boolean, Decimal, Float, Generic, Integer, Interval, Text};
         self.result_bytes += added.estimate_bytes();
         let (old_count, added_count) = (self.results.len(), added.len());
         if old_count == 0 {
@@ -291,6 +293,11 @@ impl Memo {
                 if scale == new_scale =>
             {
                 mantissas.extend(new)
+            }
+            (Interval { has_days, lengths }, Interval { has_days: new_has_days, lengths: new })
+                if has_days == new_has_days =>
+            {
+                lengths.extend(new)
             }
             (Text { dictionary, codes }, Text { dictionary: texts, codes: new }) => {
                 let dictionary = Arc::make_mut(dictionary);

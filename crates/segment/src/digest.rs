@@ -190,6 +190,7 @@ fn hash_cell(column: &Column, row: usize) -> u64 {
         ColumnData::Text { dictionary, codes } => {
             xxh3_64(dictionary[codes[row] as usize].as_bytes())
         }
+        ColumnData::Interval { .. } => hash_serialized(&column.get_value(row)),
         ColumnData::Generic(values) => {
             let hash = match &values[row] {
                 Value::Boolean(value) => Some((*value).into()),
@@ -201,12 +202,13 @@ fn hash_cell(column: &Column, row: usize) -> u64 {
                     .map(|mantissa| hash_decimal(mantissa, value.scale)),
                 _ => None,
             };
-            hash.unwrap_or_else(|| {
-                let bytes = postcard::to_io(&values[row], Vec::new());
-                xxh3_64(&bytes.expect("writing to a vector cannot fail"))
-            })
+            hash.unwrap_or_else(|| hash_serialized(&values[row]))
         }
     }
+}
+
+fn hash_serialized(value: &Value) -> u64 {
+    xxh3_64(&postcard::to_io(value, Vec::new()).expect("writing to a vector cannot fail"))
 }
 
 #[cfg(test)]

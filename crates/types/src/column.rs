@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::simd::{map_pairs, map_slice};
-use crate::{Numeric, Text, Value, find_set_indexes};
+use crate::{Interval, Numeric, Text, Value, find_set_indexes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Column {
@@ -34,6 +34,12 @@ pub enum ColumnData {
         codes: Vec<u32>,
     },
     Generic(Vec<Value>),
+    /// Intervals without months, each given by its length in microseconds. See
+    /// [`Interval::from_length`] for `has_days`.
+    Interval {
+        has_days: bool,
+        lengths: Vec<i64>,
+    },
 }
 
 /// The index that makes [`Column::take_or_null`] output NULL.
@@ -53,6 +59,9 @@ macro_rules! map_rows {
                 ColumnData::Text { dictionary: dictionary.clone(), codes: $body }
             }
             ColumnData::Generic($rows) => ColumnData::Generic($body),
+            ColumnData::Interval { has_days, lengths: $rows } => {
+                ColumnData::Interval { has_days: *has_days, lengths: $body }
+            }
         }
     };
 }
@@ -104,6 +113,7 @@ impl Column {
             ColumnData::Decimal { mantissas, .. } => mantissas.len(),
             ColumnData::Text { codes, .. } => codes.len(),
             ColumnData::Generic(values) => values.len(),
+            ColumnData::Interval { lengths, .. } => lengths.len(),
         }
     }
 
@@ -136,6 +146,9 @@ impl Column {
                 Value::Text(dictionary[codes[row] as usize].clone())
             }
             ColumnData::Generic(values) => values[row].clone(),
+            ColumnData::Interval { has_days, lengths } => {
+                Value::Interval(Interval::from_length(lengths[row], *has_days))
+            }
         }
     }
 

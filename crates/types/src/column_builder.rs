@@ -64,6 +64,10 @@ fn pack_values(values: &[Value]) -> Option<ColumnData> {
             })?;
             ColumnData::Text { dictionary: Arc::new(builder.entries), codes }
         }
+        Value::Interval(_) => [true, false].into_iter().find_map(|has_days| {
+            let lengths = unwrap_values(values, |value| value.as_interval()?.to_length(has_days))?;
+            Some(ColumnData::Interval { has_days, lengths })
+        })?,
         _ => return None,
     })
 }
@@ -109,6 +113,12 @@ fn concatenate_data(columns: &[&Column]) -> Option<ColumnData> {
             ),
         },
         ColumnData::Text { dictionary, .. } => concatenate_text(columns, dictionary)?,
+        ColumnData::Interval { has_days: first_has_days, .. } => ColumnData::Interval {
+            has_days: *first_has_days,
+            lengths: concatenate!(
+                ColumnData::Interval { has_days, lengths } if has_days == first_has_days => lengths
+            ),
+        },
         ColumnData::Generic(_) => return None,
     })
 }

@@ -92,9 +92,11 @@ impl Column {
             return is_null.cmp(&is_other_null);
         }
         match (&self.data, &other.data) {
-            (ColumnData::Integer(left), ColumnData::Integer(right)) => {
-                left[row].cmp(&right[other_row])
-            }
+            (ColumnData::Integer(left), ColumnData::Integer(right))
+            | (
+                ColumnData::Interval { lengths: left, .. },
+                ColumnData::Interval { lengths: right, .. },
+            ) => left[row].cmp(&right[other_row]),
             (ColumnData::Float(left), ColumnData::Float(right)) => {
                 compare_floats(left[row], right[other_row])
             }

@@ -36,7 +36,7 @@ pub fn hash_value(value: &Value) -> u64 {
         Value::Float(value) => hash_float(*value),
         Value::Numeric(value) => hash_numeric(value),
         Value::Text(value) => hash_text(value),
-        Value::Interval(value) => xxh3_64(&value.get_total_microseconds().to_le_bytes()),
+        Value::Interval(value) => hash_interval(value.get_total_microseconds()),
         Value::Array(elements) => combine_hashes(elements.len() as u64, hash_row(elements)),
         Value::ExactFloat(value) => hash_float(value.round_to_double()),
     }
@@ -82,11 +82,19 @@ pub fn hash_column(column: &Column) -> Vec<u64> {
             codes.iter().map(|&code| hash_text(&dictionary[code as usize])).collect()
         }
         ColumnData::Generic(values) => values.iter().map(hash_value).collect(),
+        ColumnData::Interval { lengths, .. } => {
+            lengths.iter().map(|&length| hash_interval(length.into())).collect()
+        }
     };
     for (hash, &is_null) in hashes.iter_mut().zip(column.nulls.as_deref().unwrap_or_default()) {
         *hash = if is_null { NULL_HASH } else { *hash };
     }
     hashes
+}
+
+#[inline]
+fn hash_interval(length: i128) -> u64 {
+    xxh3_64(&length.to_le_bytes())
 }
 
 #[inline]

@@ -35,6 +35,21 @@ pub struct Interval {
 pub const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 impl Interval {
+    /// With `has_days`, whole days of `length` go to the field `days`, as in a difference of
+    /// timestamps. Without, all of it is time, as in a multiple of `15 minutes`.
+    #[inline]
+    pub fn from_length(length: i64, has_days: bool) -> Self {
+        let days = if has_days { length / MICROSECONDS_PER_DAY } else { 0 };
+        Self { months: 0, days: days as i32, microseconds: length - days * MICROSECONDS_PER_DAY }
+    }
+
+    /// The inverse of [`Self::from_length`], if this interval is one of its results.
+    #[inline]
+    pub fn to_length(self, has_days: bool) -> Option<i64> {
+        let length = self.get_total_microseconds().try_into().ok()?;
+        (Self::from_length(length, has_days) == self).then_some(length)
+    }
+
     /// The length by which intervals are ordered, with 30-day months and 24-hour days.
     pub fn get_total_microseconds(self) -> i128 {
         let days = 30 * i128::from(self.months) + i128::from(self.days);

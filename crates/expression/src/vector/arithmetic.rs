@@ -6,6 +6,7 @@ use cutwise_types::{ColumnData, DataType};
 
 use super::datetime::add_constant_interval;
 use super::datum::{Datum, Primitives, align_decimals, map_checked};
+use super::interval::{compute_intervals, shift_by_intervals};
 use crate::scalar::Call;
 use crate::scalar::math::get_float_function;
 use crate::{Function, MathFunction};
@@ -22,8 +23,10 @@ pub fn compute_binary(call: &Call<'_>, left: &Datum, right: &Datum) -> Option<Co
             right.as_integers()?
         }
         DataType::Timestamp | DataType::TimestampTz => {
-            return add_constant_interval(call, left, right);
+            return add_constant_interval(call, left, right)
+                .or_else(|| shift_by_intervals(call, left, right));
         }
+        DataType::Interval => return compute_intervals(call, left, right),
         _ => return None,
     };
     check_range(
@@ -43,6 +46,9 @@ pub fn compute_unary(call: &Call<'_>, data: &ColumnData) -> Option<ColumnData> {
         ColumnData::Integer(values) => check_range(map_integers(values)?, call.result_type)?,
         ColumnData::Decimal { scale, mantissas } => {
             ColumnData::Decimal { scale: *scale, mantissas: map_integers(mantissas)? }
+        }
+        ColumnData::Interval { has_days, lengths } => {
+            ColumnData::Interval { has_days: *has_days, lengths: map_integers(lengths)? }
         }
         ColumnData::Float(values) => ColumnData::Float(match call.function {
             Function::Negate => map_slice(values, |value| -value),
@@ -128,7 +134,7 @@ pub fn check_range(values: Vec<i64>, data_type: &DataType) -> Option<ColumnData>
         .then_some(ColumnData::Integer(values))
 }
 
-fn compute_integers<'a>(
+pub(super) fn compute_integers<'a>(
     operator: Function,
     left: &Primitives<'a, i64>,
     right: &Primitives<'a, i64>,

@@ -12,7 +12,8 @@ use crate::Function;
 const MAX_SCANNED_LIST_LENGTH: usize = 6;
 
 pub fn compare_inputs(comparison: Function, left: &Datum, right: &Datum) -> Option<Vec<bool>> {
-    let integers = left.as_integers().zip(right.as_integers());
+    let integers = (left.as_integers().zip(right.as_integers()))
+        .or_else(|| left.as_lengths().zip(right.as_lengths()));
     if let Some((left, right)) =
         integers.or_else(|| align_decimals(left, right).map(|(left, right, _)| (left, right)))
     {

@@ -8,6 +8,7 @@ use cutwise_types::{ColumnData, DataType, MICROSECONDS_PER_DAY, TimeZone, Value}
 
 use super::arithmetic::{SMALL_LIMIT, check_range, round_small_float};
 use super::datum::{Datum, map_checked};
+use super::interval::extract_epochs;
 use crate::scalar::Call;
 use crate::scalar::arithmetic::add_months;
 use crate::scalar::extract::{get_date_field, truncate_date};
@@ -52,6 +53,11 @@ pub fn compute_datetime(call: &Call<'_>, inputs: &[Datum]) -> Option<ColumnData>
             } else {
                 zone.convert_all(&truncated, false)?
             }
+        }
+        (Datetime(Extract | DatePart), [_, Datum::Column(intervals)])
+            if *call.get_argument_type(1) == DataType::Interval && get_unit_name()? == "epoch" =>
+        {
+            return extract_epochs(&intervals.data, call.result_type);
         }
         (Datetime(Extract | DatePart), _) => {
             return extract_fields(call, &get_unit_name()?, get_values(1)?);

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use cutwise_types::simd::{map_checked_pairs, map_pairs, map_slice};
-use cutwise_types::{Column, ColumnData, Value};
+use cutwise_types::simd::{map_checked_pairs, map_pairs, map_slice, test_any};
+use cutwise_types::{Column, ColumnData, MICROSECONDS_PER_DAY, Value};
 
 #[derive(Clone, Debug)]
 pub enum Datum {
@@ -91,6 +91,36 @@ impl Datum {
             Self::Column(column) => match &column.data {
                 ColumnData::Float(values) => Some(Primitives::Vector(values.into())),
                 _ => None,
+            },
+        }
+    }
+
+    /// Returns the lengths by which intervals compare.
+    pub(super) fn as_lengths(&self) -> Option<Primitives<'_, i64>> {
+        match self {
+            Self::Scalar(value) => value
+                .as_interval()?
+                .get_total_microseconds()
+                .try_into()
+                .ok()
+                .map(Primitives::Scalar),
+            Self::Column(column) => match &column.data {
+                ColumnData::Interval { lengths, .. } => Some(Primitives::Vector(lengths.into())),
+                _ => None,
+            },
+        }
+    }
+
+    /// As [`Self::as_lengths`], for intervals that have neither months nor days.
+    pub(super) fn as_time_lengths(&self) -> Option<Primitives<'_, i64>> {
+        let has_days = |length: i64| length.unsigned_abs() >= MICROSECONDS_PER_DAY as u64;
+        match self {
+            Self::Scalar(value) => value.as_interval()?.to_length(false).map(Primitives::Scalar),
+            Self::Column(column) => match &column.data {
+                ColumnData::Interval { has_days: true, lengths } if test_any(lengths, has_days) => {
+                    None
+                }
+                _ => self.as_lengths(),
             },
         }
     }

@@ -9,6 +9,7 @@ mod cast;
 mod comparison;
 mod datetime;
 mod datum;
+mod interval;
 mod numeric;
 mod text;
 

@@ -3,7 +3,7 @@
 use cutwise_expression::{
     ColumnId, Expr, Resolver, evaluate, evaluate_constant, evaluate_predicate, fold_constants,
 };
-use cutwise_types::{Batch, DataType, Numeric, Result, TimeZone, Value, parse_value};
+use cutwise_types::{Batch, DataType, Interval, Numeric, Result, TimeZone, Value, parse_value};
 use itertools::Itertools;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -96,6 +96,10 @@ fn vary_value(sample: &Value, data_type: &DataType, rng: &mut ChaCha8Rng) -> Val
         (Value::Integer(_), _) if data_type.is_integer() => Value::Integer(offset % 50),
         (_, DataType::Double) => Value::Float(offset as f64 / 40.0),
         (Value::Numeric(numeric), _) => Value::Numeric(Numeric::new(offset, numeric.scale)),
+        (Value::Interval(Interval { months: 0, days, .. }), _) => {
+            let length = offset * QUARTER_HOUR + rng.random_range(-1..=1);
+            Value::Interval(Interval::from_length(length, *days != 0))
+        }
         _ => sample.clone(),
     }
 }
@@ -110,7 +114,15 @@ fn long_batches_with_repeated_values_have_the_results_of_single_rows() {
         let types = shape.types.iter().flatten().collect_vec();
         let has_unit =
             ["extract", "date_part", "date_trunc", "timezone", "to_char"].contains(&shape.name);
-        for _ in 0..if has_unit { 40 } else { 2 } {
+        let is_interval_operator =
+            !has_unit && types.len() == 2 && types.contains(&&DataType::Interval);
+        for _ in 0..if has_unit {
+            40
+        } else if is_interval_operator {
+            12
+        } else {
+            2
+        } {
             let resolver = Resolver::new(TimeZone::from_setting(shape.draw_zone(rng)).unwrap());
             let samples = [draw_row(&shape, rng), draw_row(&shape, rng)];
             let operands = (0..types.len()).map(|index| match rng.random_bool(0.5) {

@@ -64,7 +64,7 @@ impl ExtremumAccumulator {
 
     /// Adds `values`, none of which is NULL, to their `groups`.
     pub fn add_values(&mut self, groups: &[u32], group_count: usize, values: &Column) {
-        use ColumnData::{Boolean, Decimal, Float, Integer, Text};
+        use ColumnData::{Boolean, Decimal, Float, Integer, Interval, Text};
         if self.is_empty.is_empty() && !matches!(values.data, Text { .. }) {
             self.extrema = values.slice(0..0).data;
         }
@@ -74,7 +74,13 @@ impl ExtremumAccumulator {
             (Decimal { scale, .. }, Decimal { scale: new_scale, .. }) if scale != new_scale => {
                 self.add_generic_values(groups, group_count, values);
             }
+            (Interval { has_days, .. }, Interval { has_days: new_has_days, .. })
+                if has_days != new_has_days =>
+            {
+                self.add_generic_values(groups, group_count, values);
+            }
             (Integer(extrema), Integer(values))
+            | (Interval { lengths: extrema, .. }, Interval { lengths: values, .. })
             | (Decimal { mantissas: extrema, .. }, Decimal { mantissas: values, .. }) => {
                 match direction {
                     Ordering::Less => {

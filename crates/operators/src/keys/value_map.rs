@@ -37,6 +37,7 @@ enum FixedWidthKind {
     Integer,
     Float,
     Decimal { scale: u16 },
+    Interval { has_days: bool },
 }
 
 impl ValueMap {
@@ -125,6 +126,9 @@ impl ValueMap {
                     }
                     FixedWidthKind::Decimal { scale } => {
                         ColumnData::Decimal { scale, mantissas: keys.collect() }
+                    }
+                    FixedWidthKind::Interval { has_days } => {
+                        ColumnData::Interval { has_days, lengths: keys.collect() }
                     }
                 }
             }
@@ -217,6 +221,9 @@ fn convert_to_keys(data: &ColumnData) -> Option<(FixedWidthKind, Cow<'_, [i64]>)
         }
         ColumnData::Decimal { scale, mantissas } => {
             (FixedWidthKind::Decimal { scale: *scale }, mantissas.into())
+        }
+        &ColumnData::Interval { has_days, ref lengths } => {
+            (FixedWidthKind::Interval { has_days }, lengths.into())
         }
         ColumnData::Text { .. } | ColumnData::Generic(_) => return None,
     })

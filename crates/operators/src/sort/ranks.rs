@@ -13,9 +13,9 @@ const MAX_ENTRIES_PER_ROW: usize = 32;
 pub(crate) fn rank_values(column: &Column) -> Cow<'_, [i64]> {
     match &column.data {
         ColumnData::Boolean(values) => map_slice(values, i64::from).into(),
-        ColumnData::Integer(values) | ColumnData::Decimal { mantissas: values, .. } => {
-            values.into()
-        }
+        ColumnData::Integer(values)
+        | ColumnData::Decimal { mantissas: values, .. }
+        | ColumnData::Interval { lengths: values, .. } => values.into(),
         ColumnData::Float(values) => map_slice(values, rank_float).into(),
         ColumnData::Text { dictionary, codes } => rank_codes(dictionary, codes).into(),
         ColumnData::Generic(values) => {

@@ -84,7 +84,7 @@ impl ColumnEncoder {
             }
             ColumnData::Text { .. } => Format::Text,
             ColumnData::Generic(_) if column.count_nulls() == column.len() => self.format,
-            ColumnData::Generic(_) => Format::Serialized,
+            ColumnData::Generic(_) | ColumnData::Interval { .. } => Format::Serialized,
         };
         match (self.format, format) {
             (Format::Null, _) | (Format::TextCode, Format::Text) => format,
@@ -101,7 +101,9 @@ impl ColumnEncoder {
         }
         let integers = &mut self.integers;
         match (self.format, &column.data) {
-            (Format::Text | Format::Serialized, _) => self.serialize_values(column),
+            (Format::Text | Format::Serialized, _) | (_, ColumnData::Interval { .. }) => {
+                self.serialize_values(column)
+            }
             (_, ColumnData::Boolean(values)) => extend_mapped(integers, values, i64::from),
             (_, ColumnData::Integer(values) | ColumnData::Decimal { mantissas: values, .. }) => {
                 integers.extend_from_slice(values);

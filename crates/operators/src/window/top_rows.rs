@@ -170,7 +170,9 @@ impl TopRows<'_> {
             ColumnData::Decimal { scale, .. } if scale != self.scale.get_or_insert(*scale) => {
                 return None;
             }
-            ColumnData::Integer(values) | ColumnData::Decimal { mantissas: values, .. } => {
+            ColumnData::Integer(values)
+            | ColumnData::Decimal { mantissas: values, .. }
+            | ColumnData::Interval { lengths: values, .. } => {
                 map_slice(values, move |value| value ^ inversion)
             }
             ColumnData::Boolean(values) => {
