@@ -2,7 +2,7 @@
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_execution::QueryRecord;
+use cutwise_query::QueryRecord;
 use cutwise_sql::{AccessStatement, Privilege, RoleChange, Statement};
 use cutwise_types::{Error, Result, SqlState};
 

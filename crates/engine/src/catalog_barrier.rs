@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_execution::{RowSummaries, RowSummary};
+use cutwise_query::{RowSummaries, RowSummary};
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Class, Service};
 use cutwise_types::{NodeId, NodeSet, Result, TableId};

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cutwise_execution::format_node_names;
+use cutwise_query::format_node_names;
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};

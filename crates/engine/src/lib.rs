@@ -56,7 +56,7 @@ mod write_set;
 pub use activity::{ActivityFilter, ActivityReport, QueryReport, SharedReservation};
 pub use client_input::{InputFormat, SessionMemory, estimate_decoding_memory};
 pub use command::Command;
-pub use cutwise_execution::AdmissionLimits;
+pub use cutwise_query::AdmissionLimits;
 pub use export::CopyOut;
 pub use genesis::create_genesis;
 pub use node::{Node, NodeConfig, WallClock};

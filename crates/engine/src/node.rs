@@ -7,9 +7,9 @@ use std::time::SystemTime;
 use cutwise_catalog::{
     Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier, check_adoption, load_identity,
 };
-use cutwise_execution::{Admission, AdmissionLimits, Executor, ExecutorConfig};
 use cutwise_inference::{InferenceCache, SectionStore};
 use cutwise_operators::{NodeResources, SpillDirectory};
+use cutwise_query::{Admission, AdmissionLimits, Executor, ExecutorConfig};
 use cutwise_storage::{Disk, Store};
 use cutwise_transport::{ClusterId, ClusterIdentity, Connector, Mesh, MeshConfig};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
@@ -190,7 +190,6 @@ impl Node {
         .await?;
         let admission = Admission::new(config.admission_limits);
         let executor_config = ExecutorConfig {
-            admission: admission.clone(),
             mesh: mesh.clone(),
             catalog: catalog.clone(),
             store: store.clone(),
@@ -202,7 +201,12 @@ impl Node {
             disk.clone(),
             SectionStore::DEFAULT_SECTION_ROW_COUNT,
         );
-        let executor = Executor::start(executor_config, inference_cache.clone(), shutdown.clone());
+        let executor = Executor::start(
+            executor_config,
+            admission.clone(),
+            inference_cache.clone(),
+            shutdown.clone(),
+        );
         let node = Self {
             sessions: SessionRegistry::new(config.node, config.seed, &resources.memory),
             config: Arc::new(config),

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cutwise_algebra::Plan;
-use cutwise_execution::{
+use cutwise_operators::{LocalContext, execute_local};
+use cutwise_query::{
     CacheMode, QueryOptions, QueryPermit, QueryRequest, RowSummary, SnapshotOverlay,
     are_definitions_current, is_binding_valid,
 };
-use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::{Reservation, run_compute};
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::Query;
@@ -120,7 +120,7 @@ impl Session {
         request.options.summarizes_rows = records_reads;
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
         let (bound, view_names) = (request.catalog.clone(), request.view_names.clone());
-        let query = Box::pin(self.node.executor.run_query(request));
+        let query = self.node.executor.run_query(request);
         let output = tokio::select! {
             biased;
             output = self.node.run_locked_query(&mut self.transaction.retry_locks, query) => output,

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_execution::{QueryRequest, format_node_names};
+use cutwise_query::{QueryRequest, format_node_names};
 use cutwise_topology::Topology;
 use cutwise_transport::LinkState;
 use cutwise_types::{Error, NodeSet, SqlState, TableId};

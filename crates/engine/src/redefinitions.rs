@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use cutwise_algebra::{AggregateCall, Plan, Scan};
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_execution::{RowSummaries, RowSummary, format_node_names};
 use cutwise_expression::ColumnId;
+use cutwise_query::{RowSummaries, RowSummary, format_node_names};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
 use tokio::time::{Instant, sleep};
 

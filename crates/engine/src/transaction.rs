@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cutwise_execution::RowSummary;
+use cutwise_query::RowSummary;
 use cutwise_sql::{IsolationLevel, TransactionModes};
 use cutwise_storage::BulkLoad;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema};

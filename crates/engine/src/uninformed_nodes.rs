@@ -1,7 +1,7 @@
 //! Names the nodes that lack a committed change which does not wait for them.
 
 use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot};
-use cutwise_execution::format_node_names;
+use cutwise_query::format_node_names;
 use cutwise_types::NodeSet;
 
 use crate::Session;

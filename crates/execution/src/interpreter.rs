@@ -18,8 +18,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::oneshot;
 
 use crate::exchange::{RankSizes, StartedLookup, sum_delays};
-use crate::executor::ExecutorState;
-use crate::query::{QueryProgram, compute_shape};
+use crate::executor::RankExecutor;
+use crate::program::{QueryProgram, compute_shape};
 use crate::stage::{
     BacklogEntry, CacheMode, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, Profiler,
     Stage, StageGraph, StageId, StageOutput, StageOutputs, Work, add_cpu_time,
@@ -36,7 +36,7 @@ pub(crate) type HolderViewFuture = Shared<oneshot::Receiver<HolderView>>;
 
 /// What all runs of a program on one rank share.
 pub(crate) struct ProgramContext<'a> {
-    pub executor: &'a ExecutorState,
+    pub executor: &'a RankExecutor,
     pub rank: &'a Rank,
     pub program: &'a QueryProgram,
     pub routes: Vec<Route>,

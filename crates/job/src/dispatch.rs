@@ -64,14 +64,14 @@ fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: 
         }
         Body::Data(message) => deliver_message(message),
         Body::CacheableData(message) => {
-            node.cache.record_received_payload(&message.payload);
+            node.messages.record_received_payload(&message.payload);
             deliver_message(message);
         }
-        Body::UnchangedData(message) => match node.cache.find_payload(&message.payload) {
+        Body::UnchangedData(message) => match node.messages.find_payload(&message.payload) {
             Some(payload) => deliver_message(Message { payload, ..message }),
             None => send_reply(Body::MissingData(message)),
         },
-        Body::MissingData(message) => match node.cache.find_payload(&message.payload) {
+        Body::MissingData(message) => match node.messages.find_payload(&message.payload) {
             Some(payload) => send_reply(Body::CacheableData(Message { payload, ..message })),
             // The next attempt sends the payload itself.
             None => report_failure(node, job, Failure::DISCONNECTED),
@@ -131,7 +131,7 @@ pub(crate) async fn deliver_report(
     let mut interval = tokio::time::interval(REPORT_INTERVAL);
     for _ in 0..MAX_REPORT_COUNT {
         interval.tick().await;
-        if node.call::<(), _>(coordinator, &request, REPORT_INTERVAL).await.is_ok() {
+        if node.mesh.send_request::<(), _>(coordinator, &request, REPORT_INTERVAL).await.is_ok() {
             return true;
         }
     }

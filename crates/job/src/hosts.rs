@@ -67,7 +67,8 @@ impl RetryState {
         }
         let request = JobRequest::ProbeFragment { home, tables: tables.to_vec() };
         for host in hosts {
-            if node.call(host, &request, node.store.get_max_lease()).await == Ok(true) {
+            if node.mesh.send_request(host, &request, node.store.get_max_lease()).await == Ok(true)
+            {
                 return Some(host);
             }
         }

@@ -8,16 +8,14 @@
 //! starts the program. Pin reports merge up the tree, and the release comes down. A rank stays until
 //! its subtree has finished, so that the loss of any rank is noticed by its parent.
 
-mod admission;
 mod binding;
-mod calls;
-mod content_cache;
 mod coordinator;
 mod dispatch;
 mod failure;
 mod hosts;
 mod identifiers;
 mod liveness;
+mod load;
 mod mesh_view;
 mod message_cache;
 mod node;
@@ -33,17 +31,15 @@ mod retry_queue;
 mod row_summary;
 mod wire;
 
-pub use admission::{Admission, AdmissionLimits, CostClass, LoadGuard, QueryPermit};
 pub use binding::{are_definitions_current, is_binding_valid};
-pub use calls::Request;
-pub use content_cache::{ContentCache, Digest, compute_digest};
 pub use coordinator::{Job, JobOutput, SnapshotOverlay};
 pub use failure::{Failure, Fault, JobResult, Stale};
 pub use identifiers::{JobId, JobIdGenerator, Priority};
+pub use load::{CostClass, LoadRecorder};
 pub use mesh_view::{MeshView, MeshViewCache, ReplicaHosts};
 pub use node::{JobNode, JobNodeConfig, ProgramRunner};
 pub use rank::{Rank, Traffic};
 pub use retrier::Retrier;
-pub use retry::{PlanFeedback, RetryLimits};
+pub use retry::{Feedback, RetryLimits};
 pub use row_summary::{RowSummaries, RowSummary};
 pub use wire::{Program, ProgramKind};

@@ -36,13 +36,16 @@ pub(crate) async fn end_orphaned_ranks(node: Arc<JobNode>) {
 
 async fn probe_host(node: &Arc<JobNode>, host: NodeId, dependencies: Vec<Dependency>) {
     let peers = dependencies.iter().map(|dependency| (dependency.job, dependency.peer)).collect();
-    let states =
-        match node.call(host, &JobRequest::ProbeRanks(peers), node.store.get_max_lease()).await {
-            Ok(states) => states,
-            // Whether a silent host is down is the failure detector's decision.
-            Err(_) if node.mesh.is_reachable(host) => return,
-            Err(_) => vec![RankState::Aborted; dependencies.len()],
-        };
+    let states = match node
+        .mesh
+        .send_request(host, &JobRequest::ProbeRanks(peers), node.store.get_max_lease())
+        .await
+    {
+        Ok(states) => states,
+        // Whether a silent host is down is the failure detector's decision.
+        Err(_) if node.mesh.is_reachable(host) => return,
+        Err(_) => vec![RankState::Aborted; dependencies.len()],
+    };
     for (dependency, state) in dependencies.into_iter().zip(states) {
         if node.registry.record_peer_state(dependency, state) {
             let Dependency { job, rank, peer } = dependency;

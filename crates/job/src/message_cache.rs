@@ -8,11 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cutwise_runtime::{ContentCache, Digest, compute_digest};
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use crate::{ContentCache, Digest, compute_digest};
 
 const RETENTION: Duration = Duration::from_secs(300);
 
@@ -22,7 +21,9 @@ struct CachedPayload {
     send_times: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
-impl ContentCache {
+pub(crate) struct MessageCache(pub Arc<ContentCache>);
+
+impl MessageCache {
     /// Records that `payload` goes to `host`. Returns its digest if `host` probably has it.
     pub(crate) fn record_sent_payload(&self, payload: &Bytes, host: NodeId) -> Option<Digest> {
         let (digest, cached) = self.open_payload(payload);
@@ -35,7 +36,7 @@ impl ContentCache {
     }
 
     pub(crate) fn find_payload(&self, digest: &[u8]) -> Option<Bytes> {
-        Some(self.find_value::<CachedPayload>(digest.try_into().ok()?)?.bytes.clone())
+        Some(self.0.find_value::<CachedPayload>(digest.try_into().ok()?)?.bytes.clone())
     }
 
     fn open_payload(&self, payload: &Bytes) -> (Digest, Arc<CachedPayload>) {
@@ -43,9 +44,9 @@ impl ContentCache {
         let insert_payload = || {
             let cached =
                 Arc::new(CachedPayload { bytes: payload.clone(), send_times: Mutex::default() });
-            self.insert_value(digest, cached.clone(), payload.len(), RETENTION);
+            self.0.insert_value(digest, cached.clone(), payload.len(), RETENTION);
             cached
         };
-        (digest, self.find_value(digest).unwrap_or_else(insert_payload))
+        (digest, self.0.find_value(digest).unwrap_or_else(insert_payload))
     }
 }

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use cutwise_catalog::Catalog;
 use cutwise_collective::Communicator;
 use cutwise_operators::NodeResources;
+use cutwise_runtime::ContentCache;
 use cutwise_storage::Store;
 use cutwise_transport::Mesh;
 use cutwise_types::{NodeId, mix_bits};
@@ -15,18 +16,18 @@ use tokio_util::sync::CancellationToken;
 
 use crate::dispatch::dispatch_messages;
 use crate::liveness::end_orphaned_ranks;
+use crate::message_cache::MessageCache;
 use crate::program_cache::ProgramCache;
 use crate::registry::Registry;
 use crate::requests::handle_request;
 use crate::retry_queue::RetryQueue;
-use crate::{Admission, ContentCache, JobIdGenerator, JobResult, MeshViewCache, Program, Rank};
+use crate::{JobIdGenerator, JobResult, LoadRecorder, MeshViewCache, Program, Rank};
 
 pub struct JobNodeConfig {
     pub mesh: Mesh,
     pub catalog: Catalog,
     pub store: Store,
     pub resources: NodeResources,
-    pub admission: Arc<Admission>,
     /// Must differ between runs of a node, so that job identifiers are not reused.
     pub seed: u64,
 }
@@ -48,10 +49,12 @@ pub struct JobNode {
     pub catalog: Catalog,
     pub store: Store,
     pub resources: NodeResources,
-    pub admission: Arc<Admission>,
     pub cache: Arc<ContentCache>,
     pub job_ids: JobIdGenerator,
     pub mesh_views: MeshViewCache,
+    pub shutdown: CancellationToken,
+    pub(crate) load: Arc<dyn LoadRecorder>,
+    pub(crate) messages: MessageCache,
     pub(crate) registry: Registry,
     pub(crate) retries: RetryQueue,
     pub(crate) programs: ProgramCache,
@@ -60,11 +63,14 @@ pub struct JobNode {
     /// Weak, because the runner owns this node.
     pub(crate) runner: OnceLock<Weak<dyn ProgramRunner>>,
     random_state: AtomicU64,
-    shutdown: CancellationToken,
 }
 
 impl JobNode {
-    pub fn new(config: JobNodeConfig, shutdown: CancellationToken) -> Arc<Self> {
+    pub fn new(
+        config: JobNodeConfig,
+        load: Arc<dyn LoadRecorder>,
+        shutdown: CancellationToken,
+    ) -> Arc<Self> {
         let id = config.mesh.get_node();
         let cache = ContentCache::new(&config.resources.memory);
         Arc::new(Self {
@@ -73,7 +79,8 @@ impl JobNode {
             catalog: config.catalog,
             store: config.store,
             resources: config.resources,
-            admission: config.admission,
+            load,
+            messages: MessageCache(cache.clone()),
             job_ids: JobIdGenerator::new(id, mix_bits(config.seed)),
             mesh_views: MeshViewCache::default(),
             registry: Registry::default(),
@@ -93,7 +100,8 @@ impl JobNode {
         self.spawn_task(dispatch_messages(self.clone()));
         self.spawn_task(end_orphaned_ranks(self.clone()));
         let node = self.clone();
-        self.serve_requests(move |request| handle_request(node.clone(), request));
+        self.mesh
+            .serve_requests(&self.shutdown, move |request| handle_request(node.clone(), request));
     }
 
     pub fn draw_random(&self) -> u64 {
@@ -103,11 +111,6 @@ impl JobNode {
     /// Runs `task` until it ends or the node shuts down.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         cutwise_runtime::spawn_task(&self.shutdown, task);
-    }
-
-    /// Returns the number of ranks, of any coordinator's jobs, that are running on this node.
-    pub fn count_running_ranks(&self) -> usize {
-        self.admission.count_ranks()
     }
 
     /// Returns the number of fences that running and aborted ranks hold.

@@ -85,7 +85,7 @@ impl MeshOutbox {
         if sent_bytes <= UNCACHED_BYTES {
             return Body::Data(message);
         }
-        let Some(digest) = self.node.cache.record_sent_payload(&message.payload, host) else {
+        let Some(digest) = self.node.messages.record_sent_payload(&message.payload, host) else {
             return Body::CacheableData(message);
         };
         message.payload = digest.to_vec().into();

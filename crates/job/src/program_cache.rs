@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cutwise_runtime::{ContentCache, Digest, compute_digest};
 use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 use lru::LruCache;
@@ -15,7 +16,7 @@ use tokio::time::Instant;
 use zstd::bulk::Compressor;
 use zstd::zstd_safe::{DCtx, get_error_name};
 
-use crate::{ContentCache, Digest, JobResult, Program, ProgramKind, Stale, compute_digest};
+use crate::{JobResult, Program, ProgramKind, Stale};
 
 const CAPACITY: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 const MAX_DICTIONARY_BYTES: usize = 16 << 10;

@@ -151,7 +151,8 @@ pub(crate) fn start_rank(
     tracing::trace!(?job, ?rank, host = ?node.id, "starting a rank");
     let timeout = Duration::from_secs(header.timeout_seconds.into());
     let load = node
-        .admission
+        .load
+        .clone()
         .record_rank(header.cost, header.is_new_query && root.is_none() && is_own_rank);
     let task = RankTask {
         node: node.clone(),
@@ -349,7 +350,7 @@ async fn run_program(
     };
     let payload = channel.broadcast_bytes(&rank.control_tree, payload).await?;
     let fetch_dictionary =
-        |digest| rank.node.fetch_from_neighbours(JobRequest::FetchDictionary(digest));
+        |digest| rank.node.mesh.fetch_from_neighbours(JobRequest::FetchDictionary(digest));
     let (program, dictionary) =
         rank.node.programs.decompress_program(&payload, fetch_dictionary).await?;
     let runner = rank.node.runner.get().and_then(Weak::upgrade).ok_or(Failure::DISCONNECTED)?;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cutwise_runtime::encode_message;
-use cutwise_transport::{Class, Service};
+use cutwise_runtime::{Digest, encode_message};
+use cutwise_transport::{Class, Request, Service};
 use cutwise_types::{NodeId, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Failure, JobId, JobNode, Request};
+use crate::{Failure, JobId, JobNode};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum JobRequest {

@@ -9,11 +9,12 @@ use tokio::time::Instant;
 use crate::coordinator::run_job;
 use crate::retry::{FailedAttempt, RetryState, decide_retry};
 use crate::{
-    Failure, Job, JobNode, JobOutput, JobResult, PlanFeedback, Priority, ReplicaHosts, RetryLimits,
+    Failure, Feedback, Job, JobNode, JobOutput, JobResult, Priority, ReplicaHosts, RetryLimits,
     Stale,
 };
 
-pub struct Retrier {
+pub struct Retrier<F = ()> {
+    feedback: F,
     node: Arc<JobNode>,
     priority: Priority,
     limits: RetryLimits,
@@ -24,21 +25,24 @@ pub struct Retrier {
     has_started_job: bool,
 }
 
-impl Retrier {
-    pub fn new(
-        node: Arc<JobNode>,
-        priority: Priority,
-        limits: RetryLimits,
-        feedback: PlanFeedback,
-    ) -> Self {
-        let mut state = RetryState::default();
-        state.feedback = feedback;
+impl<F: Feedback> Retrier<F> {
+    pub fn new(node: Arc<JobNode>, priority: Priority, limits: RetryLimits, feedback: F) -> Self {
+        let state = RetryState::default();
         let (start_time, link_state_version, has_started_job) = (Instant::now(), 0, false);
-        Self { node, priority, limits, state, start_time, link_state_version, has_started_job }
+        Self {
+            feedback,
+            node,
+            priority,
+            limits,
+            state,
+            start_time,
+            link_state_version,
+            has_started_job,
+        }
     }
 
-    pub fn get_feedback(&self) -> &PlanFeedback {
-        &self.state.feedback
+    pub fn get_feedback(&self) -> &F {
+        &self.feedback
     }
 
     /// Starts an attempt. Returns the hosts of those `homes` that must be read from a replica, and
@@ -58,7 +62,7 @@ impl Retrier {
     pub fn run_job<'a>(
         &mut self,
         job: Job<'a>,
-    ) -> impl Future<Output = JobResult<JobOutput>> + use<'a> {
+    ) -> impl Future<Output = JobResult<JobOutput>> + use<'a, F> {
         self.has_started_job = true;
         let (node, priority, pins_first) =
             (self.node.clone(), self.priority, self.state.has_lease_expired);
@@ -66,8 +70,8 @@ impl Retrier {
     }
 
     /// Returns a retrier with the same priority, for a job that is not the attempt's own.
-    pub fn fork(&self) -> Self {
-        Self::new(self.node.clone(), self.priority, self.limits, PlanFeedback::default())
+    pub fn fork(&self) -> Retrier {
+        Retrier::new(self.node.clone(), self.priority, self.limits, ())
     }
 
     /// Waits until the next attempt may start, or returns the final error. Returns the statistics
@@ -84,7 +88,7 @@ impl Retrier {
                 has_mesh_changed: node.mesh.get_link_state().get_version()
                     != self.link_state_version,
             };
-            let retry = decide_retry(&mut self.state, self.limits, attempt)?;
+            let retry = decide_retry(&mut self.state, &mut self.feedback, self.limits, attempt)?;
             if !retry.delay.is_zero() {
                 tokio::time::sleep(retry.delay).await;
             }

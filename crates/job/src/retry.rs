@@ -1,9 +1,9 @@
-//! The whole retry policy, as one function without I/O.
+//! Decides, without I/O, whether and when a failed job runs again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cutwise_types::{Error, NodeId, NodeSet, Numeric, Result, SqlState, TableId};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use tokio::time::Instant;
 
 use crate::{Failure, Fault, Stale};
@@ -11,12 +11,6 @@ use crate::{Failure, Fault, Stale};
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
 const MAX_CORRUPTION_COUNT: usize = 16;
-/// Above this many pending keys, the first attempt waits for a new epoch instead of broadcasting
-/// them. Each such wait multiplies the limit by `PENDING_LIMIT_GROWTH`.
-const INITIAL_PENDING_LIMIT: usize = 4_000;
-const PENDING_LIMIT_GROWTH: usize = 16;
-/// After this many mispredicted exchanges, a plan runs whatever its sizes.
-const MAX_REPLAN_COUNT: usize = 6;
 
 #[derive(Clone, Copy)]
 pub struct RetryLimits {
@@ -25,51 +19,22 @@ pub struct RetryLimits {
     pub max_attempt_count: usize,
 }
 
-/// What the failed attempts require of the next plan.
-#[derive(Clone)]
-pub struct PlanFeedback {
-    pub allows_speculative_arithmetic: bool,
-    pub allows_eager_aggregation: bool,
-    /// False once a plan has exceeded the limit of a join or of memory.
-    pub allows_optimistic_plan: bool,
-    pub replan_count: usize,
-    /// The attempts that stopped early and found too few rows.
-    pub failed_prefix_count: u32,
-    /// The tables whose statistics were refreshed, and so are not checked again.
-    pub refreshed_tables: BTreeSet<TableId>,
-    pub max_pending_count: usize,
+/// What the failed attempts require of the next program.
+pub trait Feedback {
+    /// Records `failure`. Returns whether a changed program may avoid it.
+    fn record_failure(&mut self, failure: &Failure) -> bool;
 }
 
-impl Default for PlanFeedback {
-    fn default() -> Self {
-        Self {
-            allows_speculative_arithmetic: false,
-            allows_eager_aggregation: false,
-            allows_optimistic_plan: false,
-            replan_count: 0,
-            failed_prefix_count: 0,
-            refreshed_tables: BTreeSet::new(),
-            max_pending_count: INITIAL_PENDING_LIMIT,
-        }
-    }
-}
-
-impl PlanFeedback {
-    /// Whether an exchange that is far larger than predicted may fail the next attempt.
-    pub fn allows_replanning(&self) -> bool {
-        self.replan_count < MAX_REPLAN_COUNT
-    }
-
-    /// Whether an attempt has failed because of a wrong estimate.
-    pub fn has_misestimate(&self) -> bool {
-        self.replan_count > 0 || self.failed_prefix_count > 0 || !self.allows_optimistic_plan
+/// The program never changes.
+impl Feedback for () {
+    fn record_failure(&mut self, _: &Failure) -> bool {
+        false
     }
 }
 
 /// The outcome of the failed attempts of one query or refresh.
 #[derive(Default)]
 pub(crate) struct RetryState {
-    pub feedback: PlanFeedback,
     /// Homes whose pin has failed. They are probed before another attempt fences other nodes.
     pub suspect_homes: NodeSet,
     /// The hosts that have passed a probe since then.
@@ -106,6 +71,7 @@ pub(crate) struct Retry {
 /// Records `attempt` in `state`. Returns how to try again, or the error that the client gets.
 pub(crate) fn decide_retry(
     state: &mut RetryState,
+    feedback: &mut impl Feedback,
     limits: RetryLimits,
     attempt: FailedAttempt,
 ) -> Result<Retry> {
@@ -115,8 +81,15 @@ pub(crate) fn decide_retry(
     }
     let unavailable_since = state.unavailable_since.take().unwrap_or(attempt.start_time);
     let (mut refresh, mut is_delayed) = (None, false);
+    let is_avoidable = feedback.record_failure(&attempt.failure);
     match attempt.failure {
-        Failure::Error(error) if state.work_around_error(&error) => {}
+        // A node discards a segment that failed its checksum, so the next attempt reads a copy.
+        Failure::Error(Error { state: SqlState::DATA_CORRUPTED, .. })
+            if state.corruption_count < MAX_CORRUPTION_COUNT =>
+        {
+            state.corruption_count += 1
+        }
+        Failure::Error(_) if is_avoidable => {}
         Failure::Error(error) => return Err(error),
         Failure::Fault(Fault::Unavailable(error)) => {
             if attempt.end_time - unavailable_since >= limits.unavailable_timeout {
@@ -133,11 +106,8 @@ pub(crate) fn decide_retry(
             state.abort_count += usize::from(attempt.has_started_job);
             is_delayed = true;
         }
-        Failure::Stale(stale) => {
-            state.feedback.record_refresh(stale);
-            refresh = Some(stale);
-        }
-        Failure::Oversize { .. } | Failure::Superseded => state.feedback.replan_count += 1,
+        Failure::Stale(stale) => refresh = Some(stale),
+        Failure::Oversize { .. } | Failure::Superseded => {}
     }
     state.failure_count += 1;
     if state.failure_count >= limits.max_attempt_count {
@@ -157,57 +127,6 @@ pub(crate) fn decide_retry(
     })
 }
 
-impl RetryState {
-    /// Returns whether another attempt may avoid an error with `sql_state`.
-    fn work_around_error(&mut self, error: &Error) -> bool {
-        let feedback = &mut self.feedback;
-        match error.state {
-            // The row or the partial sum that overflowed may be one that a join discards.
-            SqlState::OUT_OF_RANGE | SqlState::DATETIME_OVERFLOW => {
-                // Partial sums of integers have a wider type, so they do not overflow.
-                let may_be_partial_sum = error.state == SqlState::DATETIME_OVERFLOW
-                    || error.message.contains(&Numeric::create_overflow_error().message);
-                std::mem::take(&mut feedback.allows_speculative_arithmetic)
-                    || may_be_partial_sum && std::mem::take(&mut feedback.allows_eager_aggregation)
-            }
-            // So may the row from whose infinite time a field was extracted, or one with an invalid unit.
-            SqlState::UNSUPPORTED | SqlState::INVALID_PARAMETER => {
-                std::mem::take(&mut feedback.allows_speculative_arithmetic)
-            }
-            // A product does not distribute over a sum with an infinite operand.
-            SqlState::FLOATING_POINT_EXCEPTION => {
-                std::mem::take(&mut feedback.allows_eager_aggregation)
-            }
-            SqlState::TOO_MANY_PAIRS | SqlState::OUT_OF_MEMORY => {
-                std::mem::take(&mut feedback.allows_optimistic_plan)
-            }
-            SqlState::PREFIX_EXHAUSTED => {
-                feedback.failed_prefix_count += 1;
-                true
-            }
-            // A node discards a segment that failed its checksum, so the next attempt reads a copy.
-            SqlState::DATA_CORRUPTED => {
-                self.corruption_count += 1;
-                self.corruption_count <= MAX_CORRUPTION_COUNT
-            }
-            _ => false,
-        }
-    }
-}
-
-impl PlanFeedback {
-    fn record_refresh(&mut self, stale: Stale) {
-        match stale {
-            Stale::Statistics(table) => self.refreshed_tables.extend([table]),
-            Stale::PendingKeys { .. } => {
-                self.max_pending_count =
-                    self.max_pending_count.saturating_mul(PENDING_LIMIT_GROWTH);
-            }
-            Stale::Catalog(_) | Stale::Dictionary | Stale::Epoch { .. } => {}
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -224,7 +143,7 @@ mod tests {
             let (has_started_job, has_mesh_changed) = (true, false);
             let attempt =
                 FailedAttempt { failure, start_time, end_time, has_started_job, has_mesh_changed };
-            decide_retry(state, LIMITS, attempt)
+            decide_retry(state, &mut (), LIMITS, attempt)
         };
         (0..).zip(failures).map(decide).collect()
     }
@@ -254,27 +173,20 @@ mod tests {
     }
 
     #[test]
-    fn an_error_is_retried_only_while_a_workaround_remains() {
-        for (sql_state, expected_index) in [
-            (SqlState::OUT_OF_RANGE, 1),
-            (SqlState::UNSUPPORTED, 1),
-            (SqlState::FLOATING_POINT_EXCEPTION, 0),
-            (SqlState::DATA_CORRUPTED, MAX_CORRUPTION_COUNT),
-            (SqlState::CANCELLED, 0),
-        ] {
-            let mut state = RetryState::default();
-            state.feedback.allows_speculative_arithmetic = true;
+    fn only_corruption_is_retried_with_the_same_program() {
+        for (sql_state, expected_index) in
+            [(SqlState::DATA_CORRUPTED, MAX_CORRUPTION_COUNT), (SqlState::OUT_OF_RANGE, 0)]
+        {
             let failures = vec![Error::new(sql_state, "planted").into(); 19];
-            assert_eq!(find_refusal(&mut state, failures), Some(expected_index), "{sql_state:?}");
+            assert_eq!(find_refusal(&mut RetryState::default(), failures), Some(expected_index));
         }
     }
 
     #[test]
-    fn misestimates_retry_at_once_and_end_the_size_checks() {
-        let mut state = RetryState::default();
-        for retry in decide_all(&mut state, vec![Failure::Oversize { fingerprint: 7 }; 6]) {
+    fn misestimates_retry_at_once() {
+        let failures = vec![Failure::Oversize { fingerprint: 7 }; 6];
+        for retry in decide_all(&mut RetryState::default(), failures) {
             assert_eq!(retry, Ok(Retry { refresh: None, delay: Duration::ZERO, is_queued: false }));
         }
-        assert!(!state.feedback.allows_replanning());
     }
 }

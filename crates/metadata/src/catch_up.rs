@@ -24,7 +24,7 @@ pub(crate) async fn adopt_newer_publications(metadata: &Metadata, neighbour: Nod
         );
         let request = MetadataRequest::FetchNewerPublications(versions.clone());
         let publications: Vec<(Subject, Publication)> =
-            metadata.node.call(neighbour, &request, TIMEOUT).await?;
+            metadata.node.mesh.send_request(neighbour, &request, TIMEOUT).await?;
         if publications.is_empty() {
             return Ok(());
         }

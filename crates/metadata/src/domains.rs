@@ -74,7 +74,11 @@ pub(crate) async fn find_domains(
     }
     let request = &MetadataRequest::MeasureOverlaps(columns.clone());
     let measure_home = |home| async move {
-        metadata.node.call::<Result<Overlaps>, _>(home, request, MEASUREMENT_TIMEOUT).await?
+        metadata
+            .node
+            .mesh
+            .send_request::<Result<Overlaps>, _>(home, request, MEASUREMENT_TIMEOUT)
+            .await?
     };
     let measurements = try_join_all(Vec::from_iter(homes.into_iter().map(measure_home))).await?;
     let is_contained = |sampled: usize, searched: usize| {

@@ -149,8 +149,13 @@ async fn send_copy(
             rank,
             bucket_count,
         });
-        digest =
-            metadata.node.call::<Result<_>, _>(host, &request, PIECE_TIMEOUT).await.flatten().ok();
+        digest = metadata
+            .node
+            .mesh
+            .send_request::<Result<_>, _>(host, &request, PIECE_TIMEOUT)
+            .await
+            .flatten()
+            .ok();
     }
     let Some(changes) = encode_changes(metadata, base, epoch, digest).await? else {
         return Ok(false);
@@ -160,7 +165,12 @@ async fn send_copy(
         let key_count = (end == changes.bytes.len()).then_some(changes.key_count);
         let piece = CopyPiece { name, offset, bytes: changes.bytes.slice(offset..end), key_count };
         let request = MetadataRequest::StoreEpochCopy(piece);
-        if !metadata.node.call::<Result<bool>, _>(host, &request, PIECE_TIMEOUT).await?? {
+        if !metadata
+            .node
+            .mesh
+            .send_request::<Result<bool>, _>(host, &request, PIECE_TIMEOUT)
+            .await??
+        {
             return Ok(false);
         }
     }
@@ -217,7 +227,7 @@ pub(crate) async fn fetch_copy(
     let request =
         MetadataRequest::FetchEpochCopy(CopyRequest { subject, rank: rank.id(), version, bases });
     if let Some((name, changes)) =
-        rank.node.fetch_from_nodes(&list_other_hosts(rank), request).await
+        rank.node.mesh.fetch_from_nodes(&list_other_hosts(rank), request).await
     {
         store_copy(metadata, name, changes).await?;
     }

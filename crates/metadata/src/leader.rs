@@ -124,13 +124,13 @@ pub async fn obtain_publication(
         let mut link_states = node.mesh.watch_link_state();
         let reply: Option<Result<Version>> = tokio::select! {
             biased;
-            reply = node.call(leader, &request, timeout) => reply?,
+            reply = node.mesh.send_request(leader, &request, timeout) => reply?,
             Ok(_) = link_states.wait_for(|state| !state.get_reachable_nodes().contains(leader)) => None,
         };
         // The job itself brings the publication, unless this node took no part in it.
         let fetch = MetadataRequest::FetchPublication(subject.compute_id());
         if reply.transpose()?.is_some()
-            && let Some(publication) = node.call(leader, &fetch, timeout).await?
+            && let Some(publication) = node.mesh.send_request(leader, &fetch, timeout).await?
             && is_missing()
         {
             metadata.store_publication(subject, publication, None);
@@ -160,6 +160,7 @@ async fn adopt_publication(
 ) -> Option<Publication> {
     let publication: Publication = metadata
         .node
+        .mesh
         .fetch_from_neighbours(MetadataRequest::FetchPublication(subject.compute_id()))
         .await?;
     (Some(publication.version) > stale.max(metadata.get_version(subject))).then(|| {
@@ -217,7 +218,7 @@ async fn refresh_subject(
         }
         _ => node.job_ids.get_refresh_priority(),
     };
-    let mut retrier = Retrier::new(node.clone(), priority, RETRY_LIMITS, Default::default());
+    let mut retrier = Retrier::new(node.clone(), priority, RETRY_LIMITS, ());
     loop {
         let version = Version { generation, tag: node.draw_random().to_le_bytes() };
         let task = base.map_or(Task::Compute, |base| Task::Fold { base });
@@ -258,7 +259,7 @@ pub(crate) async fn run_directory_job(
     let request =
         RefreshRequest { subject: subject.clone(), stale: None, urgency: Urgency::Background };
     let priority = node.job_ids.get_background_priority();
-    let mut retrier = Retrier::new(node.clone(), priority, RETRY_LIMITS, Default::default());
+    let mut retrier = Retrier::new(node.clone(), priority, RETRY_LIMITS, ());
     run_refresh_job(metadata, &request, version, task, &mut retrier).await
 }
 

@@ -189,7 +189,9 @@ impl Metadata {
         node.spawn_task(preparation::maintain_indexes(metadata.clone()));
         node.spawn_task(directories::maintain_directories(metadata.clone()));
         let server = metadata.clone();
-        node.serve_requests(move |request| requests::handle_request(server.clone(), request));
+        node.mesh.serve_requests(&node.shutdown, move |request| {
+            requests::handle_request(server.clone(), request)
+        });
         metadata
     }
 

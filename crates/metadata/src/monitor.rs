@@ -44,7 +44,7 @@ pub fn suggest_refresh(metadata: &Metadata, subject: SubjectId) {
         }
         _ => return,
     };
-    metadata.node.notify(metadata.find_leader(), &request);
+    metadata.node.mesh.notify(metadata.find_leader(), &request);
 }
 
 pub async fn monitor_changes(metadata: Arc<Metadata>) {

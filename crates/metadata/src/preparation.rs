@@ -152,7 +152,7 @@ impl StatisticsRequester {
             {
                 let subject = Subject::Table(schema.id);
                 let request = RefreshRequest { subject, stale: None, urgency: Urgency::Background };
-                node.notify(metadata.find_leader(), &MetadataRequest::Refresh(request));
+                node.mesh.notify(metadata.find_leader(), &MetadataRequest::Refresh(request));
             }
         }
     }

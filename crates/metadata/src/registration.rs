@@ -232,7 +232,7 @@ impl Registrant {
         let request =
             MetadataRequest::RegisterKeys(self.create_message(keys.len(), &keys), earlier_calls);
         let reply: Result<Result<HolderMap>> =
-            self.metadata.node.call(registry_node, &request, CALL_TIMEOUT).await;
+            self.metadata.node.mesh.send_request(registry_node, &request, CALL_TIMEOUT).await;
         let keys = keys.union(&earlier_keys.unwrap_or_default());
         state.update_session(|session| match reply.flatten() {
             Ok(entries) => {
@@ -254,7 +254,8 @@ impl Registrant {
         let inform_holder = |holder| async move {
             let entries = entries.select_rank(holder);
             let request = MetadataRequest::AddHolders(self.create_message(entries.len(), &entries));
-            let reply: Result<Result<()>> = node.call(holder, &request, CALL_TIMEOUT).await;
+            let reply: Result<Result<()>> =
+                node.mesh.send_request(holder, &request, CALL_TIMEOUT).await;
             reply.flatten().is_err().then_some(holder)
         };
         let holders = entries.list_ranks();

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cutwise_job::Request;
 use cutwise_runtime::encode_message;
+use cutwise_transport::Request;
 use cutwise_transport::{Class, Service};
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! Blocking work, CPU scheduling, memory budgets and message serialization.
+//! Blocking work, CPU scheduling, memory budgets, a content cache and message serialization.
 //!
 //! Protocol code reads time only from `tokio::time` and leaves its thread only through
 //! [`run_blocking`] and [`run_compute`], so that a simulation can run it deterministically on one
@@ -6,6 +6,7 @@
 
 mod blocking;
 mod compute;
+mod content_cache;
 mod memory;
 mod message;
 mod planted_fault;
@@ -19,6 +20,7 @@ pub use compute::{
     run_compute, run_compute_unless, run_without_preemption, set_scratch_budget,
     yield_if_preempted,
 };
+pub use content_cache::{ContentCache, Digest, compute_digest};
 pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};
 pub use planted_fault::{PlantedFault, is_fault_planted};

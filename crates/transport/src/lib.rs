@@ -5,6 +5,7 @@
 //! most once and nothing is retransmitted; [`MeshEvent`] reports every possible loss.
 
 mod acknowledgements;
+mod calls;
 mod cluster_evidence;
 mod connector;
 pub mod credentials;
@@ -36,6 +37,7 @@ mod tcp;
 mod timer;
 mod topology_probe;
 
+pub use calls::Request;
 pub use connector::{Connection, Connector, SendQueue, Stream};
 pub use credentials::NodeCredentials;
 pub use delivery::{MeshEvent, Subscription};

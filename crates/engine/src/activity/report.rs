@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cutwise_execution::QueryRecord;
+use cutwise_query::QueryRecord;
 use cutwise_types::{Error, NodeId, NodeSet, Result, truncate_text};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};

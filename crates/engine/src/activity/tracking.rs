@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use cutwise_execution::{QueryOrigin, format_node_names};
+use cutwise_query::{QueryOrigin, format_node_names};
 use cutwise_sql::OutputColumn;
 use cutwise_types::{Batch, Error, Result, SqlState};
 use futures::FutureExt;

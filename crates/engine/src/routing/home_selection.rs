@@ -1,6 +1,6 @@
 //! Finds the home that a statement writes to. A transaction has only one.
 
-use cutwise_execution::format_node_names;
+use cutwise_query::format_node_names;
 use cutwise_sql::HOME_COLUMN_NAME;
 use cutwise_types::{Column, Error, NodeId, Result, SqlState, TableSchema};
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_execution::is_binding_valid;
+use cutwise_query::is_binding_valid;
 use cutwise_sql::{OnConflict, Returning};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cutwise_algebra::{ExchangeKind, Plan};
 use cutwise_engine::TestCluster;
-use cutwise_execution::QueryRecord;
+use cutwise_query::QueryRecord;
 use cutwise_topology::{Topology, TopologyKind};
 use cutwise_types::NodeId;
 use tokio::time::sleep;

@@ -2,7 +2,7 @@
 //! `--nocapture`, the tests print each gain in simulated time, which counts no CPU time.
 
 use cutwise_engine::TestCluster;
-use cutwise_execution::Measurements;
+use cutwise_query::Measurements;
 use cutwise_topology::Topology;
 use cutwise_types::NodeId;
 

@@ -15,7 +15,7 @@ use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, mix_bits};
 use super::chunks::{append_end_flag, decode_rows, encode_rows, split_end_flag};
 use super::received_rows::ReceivedRows;
 use super::{ExchangeRun, evaluate_keys};
-use crate::query::QueryProgram;
+use crate::program::QueryProgram;
 use crate::stage::SpilledBlock;
 
 const DIRECT_CHANNEL: usize = 0;

@@ -29,7 +29,8 @@ use tokio::time::{Instant, sleep};
 pub(crate) use self::chunks::estimate_sorted_bytes;
 pub(crate) use self::lookup::StartedLookup;
 use self::sizes::SizeMeter;
-pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, sum_delays};
+pub use self::sizes::{ObservedSizes, RankSizes, SizeLog};
+pub(crate) use self::sizes::{SizeSummary, sum_delays};
 use crate::interpreter::Interpreter;
 use crate::stage::{OutputSize, Overflow, SpilledBlock, Stage, StageOutput, StageOutputs};
 

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use super::chunks::{estimate_encoded_bytes, estimate_sorted_bytes, measure_sorted_bytes};
 use crate::interpreter::Interpreter;
-use crate::query::SizeCheck;
+use crate::program::SizeCheck;
 use crate::stage::{OutputSize, StageId, StageOutput};
 
 const ATTEMPT_CAPACITY: NonZeroUsize = NonZeroUsize::new(256).unwrap();
@@ -27,11 +27,11 @@ const ATTEMPT_CAPACITY: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 const UNREPORTED_DIVISOR: u64 = 4;
 
 /// By [`SizeLimit::fingerprint`].
-pub(crate) type ObservedSizes = BTreeMap<u32, ObservedSize>;
+pub type ObservedSizes = BTreeMap<u32, ObservedSize>;
 
 #[derive(Default)]
-pub(crate) struct RankSizes {
-    pub summary: Mutex<SizeSummary>,
+pub struct RankSizes {
+    pub(crate) summary: Mutex<SizeSummary>,
     /// On the coordinator, the sum over the exchanges of their excess over their tolerated bytes.
     pub delay_ratio: watch::Sender<f64>,
 }
@@ -64,7 +64,7 @@ impl SizeSummary {
 
 /// What the ranks on this node measured in their latest attempts. It outlives an aborted job, so that
 /// the sizing pass that follows can gather it.
-pub(crate) struct SizeLog(Mutex<LruCache<(u32, NodeId), Arc<RankSizes>>>);
+pub struct SizeLog(Mutex<LruCache<(u32, NodeId), Arc<RankSizes>>>);
 
 impl Default for SizeLog {
     fn default() -> Self {

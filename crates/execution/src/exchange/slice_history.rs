@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_algebra::Scan;
-use cutwise_job::{JobNode, compute_digest};
+use cutwise_job::JobNode;
+use cutwise_runtime::compute_digest;
 use cutwise_runtime::encode_message;
 use cutwise_segment::{DigestCache, PartRows, SegmentId, TableSnapshot};
 use cutwise_types::NodeId;

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use cutwise_algebra::{ColumnAllocator, Combine, JoinKind, Plan, RelationId};
 use cutwise_encoding::{encode_batch, encode_unordered_batch};
-use cutwise_job::{ContentCache, Digest, compute_digest};
 use cutwise_operators::{LocalContext, Relation, combine_batches, execute_local};
 use cutwise_runtime::encode_message;
+use cutwise_runtime::{ContentCache, Digest, compute_digest};
 use cutwise_segment::{PrefixVersion, TableSnapshot};
 use cutwise_types::{Batch, Result, TableId};
 use serde::{Deserialize, Serialize};

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use cutwise_algebra::{Plan, RelationId};
 use cutwise_encoding::{decode_batch, encode_batch};
 use cutwise_expression::Field;
-use cutwise_job::{Digest, compute_digest};
 use cutwise_operators::{LocalContext, Relation, RowSource, SpillFile, convert_io_error};
+use cutwise_runtime::{Digest, compute_digest};
 use cutwise_types::{Batch, Error, Result};
 
 use super::{OutputSize, Pipeline};

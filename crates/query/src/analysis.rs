@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use cutwise_algebra::{ExchangeKind, Plan};
+use cutwise_execution::ObservedSizes;
 use cutwise_job::{Failure, Fault, JobOutput, Stale};
 use cutwise_planner::PlannedQuery;
 use cutwise_topology::Topology;
 
-use super::QueryOutput;
+use crate::QueryOutput;
 use crate::StageProfile;
-use crate::exchange::ObservedSizes;
 
-pub(super) fn add_measurements(
+pub(crate) fn add_measurements(
     lines: &mut Vec<String>,
     output: &QueryOutput,
     elapsed: Duration,
@@ -63,7 +63,7 @@ pub(super) fn add_measurements(
 }
 
 /// The logical clocks miss the queues at the relays of routed messages, which the busiest link shows.
-pub(super) fn compute_network_seconds(output: &JobOutput, topology: &Topology) -> f64 {
+pub(crate) fn compute_network_seconds(output: &JobOutput, topology: &Topology) -> f64 {
     let compute_busy_seconds = |(byte_count, source, target)| {
         Some(byte_count as f64 / topology.find_link(source, target)?.get_bytes_per_second())
     };
@@ -73,7 +73,7 @@ pub(super) fn compute_network_seconds(output: &JobOutput, topology: &Topology) -
 }
 
 /// Tells how the job of `planned` ended.
-pub(super) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery) -> String {
+pub(crate) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery) -> String {
     match failure {
         None => "finished".to_owned(),
         Some(Failure::Error(error) | Failure::Fault(Fault::Unavailable(error))) => {
@@ -105,7 +105,7 @@ pub(super) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery
     }
 }
 
-pub(super) fn describe_gathered_sizes(sizes: &ObservedSizes) -> String {
+pub(crate) fn describe_gathered_sizes(sizes: &ObservedSizes) -> String {
     let row_count = sizes.values().map(|size| size.row_count).max().unwrap_or(0);
     format!("Gathering the attempt's sizes: the largest exchange had {row_count} rows")
 }

@@ -13,7 +13,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tokio::time::Instant;
 
-use super::{Measurements, QueryOutput};
+use crate::{Measurements, QueryOutput};
 
 const RECORD_CAPACITY: usize = 100;
 /// The records are outside the memory limit, so they omit a plan with larger constants.

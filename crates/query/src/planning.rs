@@ -10,12 +10,12 @@ use cutwise_types::{Error, NodeSet, Result, SqlState};
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use super::{Mode, QueryRun};
+use crate::{Mode, QueryRun};
 
 /// A new index's statistics may change the plan, and the new plan may need another index.
 const MAX_PLANNING_COUNT: usize = 16;
 
-pub(super) struct PlannedAttempt {
+pub(crate) struct PlannedAttempt {
     pub catalog: Arc<CatalogSnapshot>,
     pub view: Arc<MeshView>,
     pub hosts: ReplicaHosts,
@@ -24,7 +24,7 @@ pub(super) struct PlannedAttempt {
 }
 
 impl QueryRun<'_> {
-    pub(super) async fn plan_attempt(
+    pub(crate) async fn plan_attempt(
         &self,
         catalog: Arc<CatalogSnapshot>,
         hosts: ReplicaHosts,
@@ -89,12 +89,12 @@ impl QueryRun<'_> {
     }
 
     /// A query that reads only this node's fragments must not wait for other nodes.
-    pub(super) fn needs_statistics(&self) -> bool {
+    pub(crate) fn needs_statistics(&self) -> bool {
         !self.homes.is_subset(&NodeSet::single(self.node.id))
     }
 
     /// Waits for a version of `subject` that is newer than `stale`.
-    pub(super) async fn refresh_subject(
+    pub(crate) async fn refresh_subject(
         &self,
         subject: &Subject,
         stale: Option<Version>,
@@ -127,6 +127,6 @@ impl QueryRun<'_> {
 }
 
 /// An unreachable leader or home means that the link state changed during the attempt.
-pub(super) fn classify_error(error: Error) -> Failure {
+pub(crate) fn classify_error(error: Error) -> Failure {
     if error.state == SqlState::UNAVAILABLE { Failure::DISCONNECTED } else { error.into() }
 }

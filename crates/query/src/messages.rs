@@ -9,12 +9,12 @@ use cutwise_job::is_binding_valid;
 use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 
-use super::QueryRequest;
+use crate::QueryRequest;
 
 const MAX_NAMED_NODE_COUNT: usize = 50;
 
 /// Fails if the plan of `request`, over `tables`, has another meaning in `current`.
-pub(super) fn check_binding(
+pub(crate) fn check_binding(
     request: &QueryRequest,
     current: &CatalogSnapshot,
     tables: &[TableId],
@@ -30,7 +30,7 @@ pub(super) fn check_binding(
     Err(Error::new(SqlState::SERIALIZATION_FAILURE, message))
 }
 
-pub(super) fn create_unavailable_error(
+pub(crate) fn create_unavailable_error(
     plan: &Plan,
     catalog: &CatalogSnapshot,
     homes: &NodeSet,
@@ -61,7 +61,7 @@ pub fn format_node_names(topology: &Topology, nodes: &NodeSet) -> String {
     }
 }
 
-pub(super) fn describe_replica_read(
+pub(crate) fn describe_replica_read(
     home: NodeId,
     time_since_contact: Option<Duration>,
     topology: &Topology,

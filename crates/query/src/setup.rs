@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
+use cutwise_execution::compute_shape;
 use cutwise_job::MeshView;
 use cutwise_metadata::{SetupPolicy, SubjectId};
 use cutwise_planner::{PlannedQuery, PlannerOptions};
@@ -18,8 +19,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use super::{Mode, QueryRequest, QueryRun, compute_shape};
 use crate::executor::ExecutorState;
+use crate::{Mode, QueryRequest, QueryRun};
 
 /// A shape is expected to run this many more times for each time that it has run.
 const EXPECTED_RUN_RATIO: u32 = 15;
@@ -88,7 +89,7 @@ fn is_eager(options: &PlannerOptions) -> bool {
 }
 
 impl QueryRun<'_> {
-    pub(super) fn choose_setup_policy(&self, mode: Mode) -> SetupPolicy {
+    pub(crate) fn choose_setup_policy(&self, mode: Mode) -> SetupPolicy {
         SetupPolicy::Shared {
             query_count: match mode {
                 Mode::Setup { query_count, .. } => query_count,
@@ -100,7 +101,7 @@ impl QueryRun<'_> {
 
     /// Returns a plan without missing indexes and the `stale` one, once the query has waited as long
     /// as that plan takes. Never returns if there is none.
-    pub(super) async fn plan_without_builds(
+    pub(crate) async fn plan_without_builds(
         &self,
         catalog: &Arc<CatalogSnapshot>,
         view: &MeshView,
@@ -120,7 +121,7 @@ impl QueryRun<'_> {
                 let work = Duration::from_secs_f64(
                     planned.prediction.work_seconds.min(duration.as_secs_f64()),
                 );
-                duration.saturating_add(work.saturating_mul(self.node.count_running_ranks() as u32))
+                duration.saturating_add(work.saturating_mul(self.admission.count_ranks() as u32))
             };
             while start_time.elapsed() < estimate_duration() {
                 sleep(estimate_duration().saturating_sub(start_time.elapsed())).await;

@@ -5,92 +5,35 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::{Plan, ScanSize};
-use cutwise_collective::Communicator;
-use cutwise_job::{CostClass, Failure, Job, JobResult, Program, ProgramKind, Rank};
-use cutwise_operators::{ScanSummary, measure_scan};
+use cutwise_algebra::Plan;
+use cutwise_execution::{SizingProgram, SizingResult};
+use cutwise_job::{CostClass, Failure, Job, JobResult, Program, ProgramKind};
 use cutwise_planner::{FilteredScan, PlannedQuery};
-use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
+use cutwise_runtime::{decode_message, encode_message};
 use cutwise_types::NodeSet;
 use futures::FutureExt;
-use futures::future::{BoxFuture, try_join, try_join_all};
-use serde::{Deserialize, Serialize};
+use futures::future::{BoxFuture, try_join};
 use tokio::time::Instant;
 
-use super::QueryRun;
-use super::analysis::describe_gathered_sizes;
-use super::feedback::{Corrections, KnownSizes, SizeSource};
-use super::search::SearchInput;
-use crate::exchange::{ObservedSizes, SizeSummary};
-use crate::executor::ExecutorState;
+use crate::QueryRun;
+use crate::analysis::describe_gathered_sizes;
+use crate::feedback::{Corrections, KnownSizes, SizeSource};
+use crate::search::SearchInput;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct SizingProgram {
-    plans: Vec<Plan>,
-    attempt_id: Option<u32>,
-}
-
-pub(super) type SizingPass = BoxFuture<'static, JobResult<SizingResult>>;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct SizingResult {
-    /// The size of each scan, or `None` if its predicate failed.
-    scan_sizes: Vec<Option<ScanSize>>,
-    exchange_sizes: ObservedSizes,
-}
+pub(crate) type SizingPass = BoxFuture<'static, JobResult<SizingResult>>;
 
 /// An attempt whose ranks record their sizes.
-pub(super) struct StartedAttempt {
+pub(crate) struct StartedAttempt {
     pub id: u32,
     pub planned: Arc<PlannedQuery>,
     /// Those that `planned` assumes.
     pub corrections: Corrections,
 }
 
-impl SizingProgram {
-    pub async fn run(
-        self,
-        executor: &ExecutorState,
-        rank: &Rank,
-        communicator: &Communicator,
-    ) -> JobResult<()> {
-        // Each scan has its own message, so that a relay forwards one while it receives the next.
-        // The messages overtake the rows of an attempt that runs meanwhile.
-        let measure_plan = async |(index, plan): (usize, Plan)| {
-            let is_relay = !plan.list_scans().iter().any(|scan| scan.homes.contains(rank.id()));
-            let context = rank.local.clone();
-            // A predicate may fail on a row that the query never reaches.
-            let summary =
-                run_compute_unless(is_relay, move || measure_scan(&plan, &context)).await.ok();
-            let merge_summaries =
-                |total: &mut Option<ScanSummary>, other| match (total.as_mut(), other) {
-                    (Some(total), Some(other)) => total.merge(other),
-                    _ => *total = None,
-                };
-            let channel = communicator.open_channel(index).open_control_channel();
-            let total = channel.reduce(&rank.control_tree, summary, merge_summaries).await?;
-            JobResult::Ok(total.flatten().map(ScanSummary::finish))
-        };
-        let channel = communicator.open_channel(self.plans.len());
-        let gather_exchange_sizes = async {
-            let Some(id) = self.attempt_id else { return Ok(ObservedSizes::new()) };
-            let sizes = executor.size_log.open_sizes(id, rank.id()).summary.lock().clone();
-            let total = channel.reduce(&rank.control_tree, sizes, SizeSummary::merge).await?;
-            Ok(total.unwrap_or_default().finish())
-        };
-        let runs: Vec<_> = self.plans.into_iter().enumerate().map(measure_plan).collect();
-        let (scan_sizes, exchange_sizes) =
-            try_join(try_join_all(runs), gather_exchange_sizes).await?;
-        rank.deliver_profile(encode_message(&SizingResult { scan_sizes, exchange_sizes }));
-        rank.deliver_answer(Default::default(), communicator.get_logical_time());
-        Ok(())
-    }
-}
-
 impl QueryRun<'_> {
     /// Adds the sizes of the guessed scans to the known sizes, and returns those. If the future is
     /// dropped, the next call continues the same pass.
-    pub(super) async fn measure_scans(&self, input: &SearchInput<'_>) -> JobResult<KnownSizes> {
+    pub(crate) async fn measure_scans(&self, input: &SearchInput<'_>) -> JobResult<KnownSizes> {
         let mut sizes = self.load_known_sizes(&input.scans);
         if sizes.source == SizeSource::ThisQuery {
             return Ok(sizes);
@@ -117,7 +60,7 @@ impl QueryRun<'_> {
     }
 
     /// As [`Self::measure_scans`], and also adds what the ranks of `attempt` have measured.
-    pub(super) async fn measure_attempt(
+    pub(crate) async fn measure_attempt(
         &self,
         attempt: &StartedAttempt,
         input: &SearchInput<'_>,

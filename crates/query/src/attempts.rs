@@ -5,9 +5,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_execution::{
+    CacheMode, QueryProgram, SizeCheck, SizeLog, compute_shape, needs_central_tree,
+};
 use cutwise_job::{
-    CostClass, Failure, Fault, Job, JobNode, JobResult, LoadGuard, MeshView, PlanFeedback, Program,
-    ProgramKind, ReplicaHosts, Retrier, RetryLimits, Stale,
+    CostClass, Failure, Fault, Job, JobNode, JobResult, MeshView, Program, ProgramKind,
+    ReplicaHosts, Retrier, RetryLimits, Stale,
 };
 use cutwise_metadata::{Metadata, NamedIndex, Subject, Version};
 use cutwise_planner::PlannedQuery;
@@ -19,18 +22,17 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::analysis::{add_measurements, compute_network_seconds, describe_outcome};
-use super::feedback::{KnownSizes, ShapeFeedback};
-use super::messages::{check_binding, create_unavailable_error, describe_replica_read};
-use super::planning::PlannedAttempt;
-use super::program::{compute_shape, needs_central_tree};
-use super::sizing::{SizingPass, StartedAttempt};
-use super::{
-    Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest, ShapeCosts, SizeCheck,
-};
-use crate::CacheMode;
-use crate::exchange::SizeLog;
+use crate::admission::LoadGuard;
+use crate::analysis::{add_measurements, compute_network_seconds, describe_outcome};
+use crate::costs::ShapeCosts;
 use crate::executor::ExecutorState;
+use crate::feedback::{KnownSizes, ShapeFeedback};
+use crate::log::QueryLog;
+use crate::messages::{check_binding, create_unavailable_error, describe_replica_read};
+use crate::plan_feedback::PlanFeedback;
+use crate::planning::PlannedAttempt;
+use crate::sizing::{SizingPass, StartedAttempt};
+use crate::{Admission, Measurements, QueryOutput, QueryRequest};
 
 /// The budget applies to predictions, so a running query gets at least this long.
 const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
@@ -40,28 +42,29 @@ const MIN_LOGGED_DURATION: Duration = Duration::from_secs(1);
 type Steps = Vec<(Duration, String)>;
 
 pub(crate) struct QueryRun<'a> {
-    pub(super) node: &'a Arc<JobNode>,
-    pub(super) metadata: &'a Arc<Metadata>,
-    pub(super) request: &'a QueryRequest,
-    pub(super) homes: NodeSet,
-    pub(super) tables: Vec<TableId>,
-    pub(super) retrier: Retrier,
+    pub(crate) node: &'a Arc<JobNode>,
+    pub(crate) metadata: &'a Arc<Metadata>,
+    pub(crate) request: &'a QueryRequest,
+    pub(crate) homes: NodeSet,
+    pub(crate) tables: Vec<TableId>,
+    pub(crate) retrier: Retrier<PlanFeedback>,
+    pub(crate) admission: &'a Arc<Admission>,
     /// Equal for queries that differ only in their literals.
-    pub(super) shape: u32,
+    pub(crate) shape: u32,
     /// The same for all attempts, so that a later one finds the messages of an earlier one cached.
-    pub(super) route_seed: u64,
+    pub(crate) route_seed: u64,
     /// Those of the current attempt.
-    pub(super) hosts: ReplicaHosts,
+    pub(crate) hosts: ReplicaHosts,
     /// `None` until the first planning.
-    pub(super) known_sizes: Mutex<Option<KnownSizes>>,
+    pub(crate) known_sizes: Mutex<Option<KnownSizes>>,
     /// The pass that is measuring the scans, and when it started.
-    pub(super) scan_sizing: Mutex<Option<(Instant, Shared<SizingPass>)>>,
+    pub(crate) scan_sizing: Mutex<Option<(Instant, Shared<SizingPass>)>>,
     /// The previous attempt, until a sizing pass has gathered its sizes.
-    pub(super) aborted_attempt: Mutex<Option<StartedAttempt>>,
+    pub(crate) aborted_attempt: Mutex<Option<StartedAttempt>>,
     /// The plan that superseded the previous attempt, and the mesh for which it is valid.
-    pub(super) next_plan: Mutex<Option<(PlannedQuery, Arc<MeshView>)>>,
-    pub(super) size_log: &'a SizeLog,
-    pub(super) shape_feedback: &'a ShapeFeedback,
+    pub(crate) next_plan: Mutex<Option<(PlannedQuery, Arc<MeshView>)>>,
+    pub(crate) size_log: &'a SizeLog,
+    pub(crate) shape_feedback: &'a ShapeFeedback,
     steps: Mutex<Steps>,
     query_log: &'a QueryLog,
     shape_costs: &'a ShapeCosts,
@@ -119,7 +122,8 @@ impl<'a> QueryRun<'a> {
         };
         Self {
             node,
-            metadata: &executor.metadata,
+            metadata: &executor.ranks.metadata,
+            admission: &executor.admission,
             request,
             homes,
             tables: tables.into_iter().collect(),
@@ -131,7 +135,7 @@ impl<'a> QueryRun<'a> {
             scan_sizing: Mutex::default(),
             aborted_attempt: Mutex::default(),
             next_plan: Mutex::default(),
-            size_log: &executor.size_log,
+            size_log: &executor.ranks.size_log,
             shape_feedback: &executor.shape_feedback,
             steps: Mutex::default(),
             query_log: &executor.query_log,
@@ -175,7 +179,7 @@ impl<'a> QueryRun<'a> {
         result
     }
 
-    pub(super) async fn run_attempts(&mut self, mode: Mode) -> Result<QueryOutput> {
+    pub(crate) async fn run_attempts(&mut self, mode: Mode) -> Result<QueryOutput> {
         let time_limit =
             self.get_time_limit().saturating_add(self.request.options.unavailable_timeout);
         let attempts = async {
@@ -200,11 +204,11 @@ impl<'a> QueryRun<'a> {
         Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
     }
 
-    pub(super) fn record_step(&self, start_time: Instant, description: String) {
+    pub(crate) fn record_step(&self, start_time: Instant, description: String) {
         self.steps.lock().push((start_time.elapsed(), description));
     }
 
-    pub(super) fn get_time_limit(&self) -> Duration {
+    pub(crate) fn get_time_limit(&self) -> Duration {
         self.request
             .options
             .max_query_time
@@ -263,7 +267,7 @@ impl<'a> QueryRun<'a> {
         if self.attempt_count == 0 {
             let name = attempt.catalog.topology.get_name(self.node.id);
             let permit =
-                record_wait(&self.steps, "admission", self.node.admission.admit_query(cost)).await;
+                record_wait(&self.steps, "admission", self.admission.admit_query(cost)).await;
             self.excess_load = permit
                 .map_err(|error| error.add_context(format_args!("node {name} is overloaded")))?;
         }

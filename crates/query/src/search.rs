@@ -15,19 +15,19 @@ use cutwise_types::{Error, SqlState, TableId};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::QueryRun;
-use super::feedback::{KnownSizes, SizeSource};
-use super::planning::classify_error;
+use crate::QueryRun;
+use crate::feedback::{KnownSizes, SizeSource};
+use crate::planning::classify_error;
 
 /// The time of a sizing pass beyond its round trip.
 const SIZING_SECONDS: f64 = 0.015;
 /// A plan on guessed sizes whose network time exceeds this many sizing passes has one run beside it.
 /// CPU time does not count, because most of it is in scans, which every plan has.
-pub(super) const MAX_UNCHECKED_COST_RATIO: f64 = 3.0;
+pub(crate) const MAX_UNCHECKED_COST_RATIO: f64 = 3.0;
 /// A plan that takes longer than this many does not rely on the sizes of an earlier query.
 const MAX_UNMEASURED_COST_RATIO: f64 = 10.0;
 
-pub(super) struct SearchInput<'a> {
+pub(crate) struct SearchInput<'a> {
     pub catalog: &'a Arc<CatalogSnapshot>,
     /// Has the current link loads.
     pub graph: Arc<Graph>,
@@ -36,7 +36,7 @@ pub(super) struct SearchInput<'a> {
 }
 
 impl QueryRun<'_> {
-    pub(super) async fn call_planner(
+    pub(crate) async fn call_planner(
         &self,
         catalog: &Arc<CatalogSnapshot>,
         view: &MeshView,
@@ -73,7 +73,7 @@ impl QueryRun<'_> {
         // Only a slow plan gets a long search, so the sizing pass does not wait for its end. Under
         // load every search is long, and further jobs would add to the load.
         let delay_seconds = self.estimate_sizing_seconds(&input.graph) / 4.0
-            * (1 + self.node.count_running_ranks()) as f64;
+            * (1 + self.admission.count_ranks()) as f64;
         let refute_guesses = async {
             sleep(Duration::from_secs_f64(delay_seconds)).await;
             self.measure_scans(input).await.is_ok_and(|sizes| !sizes.confirms_assumptions())
@@ -93,7 +93,7 @@ impl QueryRun<'_> {
         Ok((!needs_sizing).then_some(planned))
     }
 
-    pub(super) fn create_search_input<'a>(
+    pub(crate) fn create_search_input<'a>(
         &self,
         catalog: &'a Arc<CatalogSnapshot>,
         view: &MeshView,
@@ -107,14 +107,14 @@ impl QueryRun<'_> {
         }
     }
 
-    pub(super) fn is_filtered_join(&self, scans: &[FilteredScan]) -> bool {
+    pub(crate) fn is_filtered_join(&self, scans: &[FilteredScan]) -> bool {
         self.request.options.planner.sizing_pass
             && scans.iter().any(|scan| scan.is_guessed)
             && self.request.plan.list_scans().len() > 1
     }
 
     /// Returns the network time of `planned` over that of a sizing pass.
-    pub(super) fn compute_cost_ratio(&self, planned: &PlannedQuery, graph: &Graph) -> f64 {
+    pub(crate) fn compute_cost_ratio(&self, planned: &PlannedQuery, graph: &Graph) -> f64 {
         let seconds = planned.prediction.rounds * graph.get_round_seconds()
             + planned.prediction.setup_seconds;
         seconds / self.estimate_sizing_seconds(graph)
@@ -127,7 +127,7 @@ impl QueryRun<'_> {
         2.0 * f64::from(latency_seconds) + SIZING_SECONDS
     }
 
-    pub(super) fn load_known_sizes(&self, scans: &[FilteredScan]) -> KnownSizes {
+    pub(crate) fn load_known_sizes(&self, scans: &[FilteredScan]) -> KnownSizes {
         let find_sizes = || {
             let count_rows =
                 |&table| self.metadata.get_table(table).map_or(0.0, |table| table.row_count as f64);
@@ -145,7 +145,7 @@ impl QueryRun<'_> {
     }
 
     /// Passes what this query measured to the later queries of its shape.
-    pub(super) fn save_known_sizes(&self) {
+    pub(crate) fn save_known_sizes(&self) {
         if let Some(sizes) =
             self.known_sizes.lock().take().filter(|_| self.request.options.planner.shape_feedback)
         {
@@ -154,7 +154,7 @@ impl QueryRun<'_> {
         }
     }
 
-    pub(super) async fn search_plan(
+    pub(crate) async fn search_plan(
         &self,
         input: &SearchInput<'_>,
         sizes: KnownSizes,

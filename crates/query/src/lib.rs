@@ -1,39 +1,38 @@
-//! A query, from its logical plan to its rows.
+//! The coordinator's side of a query: admission, planning and attempts, from its logical plan to its rows.
 
+mod admission;
 mod analysis;
 mod attempts;
 mod costs;
+mod executor;
 mod feedback;
 mod log;
 mod messages;
+mod plan_feedback;
 mod planning;
-mod program;
 mod replanning;
 mod search;
 mod setup;
 mod sizing;
-mod warming;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_job::SnapshotOverlay;
+pub use cutwise_execution::{CacheMode, StageProfile};
+pub use cutwise_job::{
+    JobNodeConfig as ExecutorConfig, RowSummaries, RowSummary, SnapshotOverlay,
+    are_definitions_current, is_binding_valid,
+};
 use cutwise_planner::{PlannedQuery, PlannerOptions};
 use cutwise_types::{Batch, NodeId};
 
-pub(crate) use self::attempts::{Mode, QueryRun};
-pub(crate) use self::costs::ShapeCosts;
-pub(crate) use self::feedback::ShapeFeedback;
-pub(crate) use self::log::QueryLog;
+pub use self::admission::{Admission, AdmissionLimits, QueryPermit};
+use self::attempts::{Mode, QueryRun};
+pub use self::executor::Executor;
 pub use self::log::{QueryMetrics, QueryOrigin, QueryRecord};
 pub use self::messages::format_node_names;
-pub(crate) use self::program::{QueryProgram, SizeCheck, compute_shape};
-pub(crate) use self::setup::{BackgroundSetups, start_background_setup};
-pub(crate) use self::sizing::SizingProgram;
-pub(crate) use self::warming::WarmedShapes;
-use crate::{CacheMode, StageProfile};
 
 pub struct QueryRequest {
     pub plan: Plan,

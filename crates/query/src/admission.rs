@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_job::{CostClass, LoadRecorder};
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
@@ -40,22 +40,9 @@ impl AdmissionLimits {
     }
 }
 
-/// The base-4 logarithm of a query's predicted milliseconds of CPU and link time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CostClass(u8);
-
-impl CostClass {
-    /// A query's fixed cost on all nodes makes smaller predictions alike.
-    const MIN_MILLISECONDS: u64 = 4;
-
-    pub fn from_seconds(seconds: f64) -> Self {
-        Self(((seconds * 1e3) as u64).max(Self::MIN_MILLISECONDS).ilog(4) as u8)
-    }
-
-    /// A job that has run this long has proved to cost more than this class, whatever its own class.
-    fn get_max_age(self) -> Duration {
-        Duration::from_millis(4u64.saturating_pow(u32::from(self.0) + 2)).max(QUEUE_TIMEOUT)
-    }
+/// A job that has run this long has proved to cost more than `cost`, whatever its own class.
+fn get_max_age(cost: CostClass) -> Duration {
+    Duration::from_millis(4u64.saturating_pow(u32::from(cost.0) + 2)).max(QUEUE_TIMEOUT)
 }
 
 pub struct Admission {
@@ -132,17 +119,6 @@ impl Admission {
         })
     }
 
-    /// Counts a running rank. It `takes_token` if it announces another coordinator's new query.
-    pub(crate) fn record_rank(self: &Arc<Self>, cost: CostClass, takes_token: bool) -> LoadGuard {
-        let load = &mut self.load.lock();
-        if takes_token {
-            self.refill_tokens(load);
-            load.token_count =
-                (load.token_count - 1.0).max(-MAX_DEBT_SECONDS * self.limits.get_token_rate());
-        }
-        self.add_load(load, cost, |load| &mut load.ranks)
-    }
-
     pub(crate) fn count_ranks(&self) -> usize {
         self.load.lock().ranks.len()
     }
@@ -153,7 +129,7 @@ impl Admission {
         let has_capacity = |set: &LoadSet| {
             let members = set.range(..=(cost, u64::MAX));
             members
-                .filter(|(_, time)| time.elapsed() <= cost.get_max_age())
+                .filter(|(_, time)| time.elapsed() <= get_max_age(cost))
                 .nth(MAX_RANK_COUNT - 1)
                 .is_none()
         };
@@ -200,6 +176,18 @@ impl Admission {
     }
 }
 
+impl LoadRecorder for Admission {
+    fn record_rank(self: Arc<Self>, cost: CostClass, takes_token: bool) -> Box<dyn Send> {
+        let load = &mut self.load.lock();
+        if takes_token {
+            self.refill_tokens(load);
+            load.token_count =
+                (load.token_count - 1.0).max(-MAX_DEBT_SECONDS * self.limits.get_token_rate());
+        }
+        Box::new(self.add_load(load, cost, |load| &mut load.ranks))
+    }
+}
+
 impl Drop for LoadGuard {
     fn drop(&mut self) {
         (self.select_set)(&mut self.admission.load.lock()).remove(&self.key);
@@ -215,8 +203,12 @@ mod tests {
 
     const LARGE: CostClass = CostClass(4);
 
-    fn record_ranks(admission: &Arc<Admission>, count: usize, takes_token: bool) -> Vec<LoadGuard> {
-        (0..count).map(|_| admission.record_rank(LARGE, takes_token)).collect()
+    fn record_ranks(
+        admission: &Arc<Admission>,
+        count: usize,
+        takes_token: bool,
+    ) -> Vec<Box<dyn Send>> {
+        (0..count).map(|_| admission.clone().record_rank(LARGE, takes_token)).collect()
     }
 
     #[tokio::test(start_paused = true)]
@@ -248,7 +240,7 @@ mod tests {
         let mut ranks = record_ranks(&admission, 200, true);
         let start_remote_queries = async {
             for _ in 0..100 {
-                ranks.push(admission.record_rank(LARGE, true));
+                ranks.push(admission.clone().record_rank(LARGE, true));
                 sleep(Duration::from_millis(20)).await;
             }
         };

@@ -13,7 +13,7 @@ use lru::LruCache;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use super::program::compute_shape;
+use super::compute_shape;
 
 /// A smaller fragment is scanned within a tenth of a second.
 const MIN_ROW_COUNT: u64 = 8_000_000;

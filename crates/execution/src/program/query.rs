@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::warming::warm_replicas;
-use crate::executor::ExecutorState;
+use crate::executor::RankExecutor;
 use crate::interpreter::{HolderViewFuture, Interpreter, ProgramContext};
 use crate::stage::{CacheMode, Pipeline, Profiler, StageGraph};
 
@@ -36,7 +36,7 @@ const FIRST_INDEX_CHANNEL: usize = 3;
 const MAX_INLINE_DECODED_BYTES: usize = 32 << 10;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct QueryProgram {
+pub struct QueryProgram {
     pub root: Plan,
     /// The encoded trees and weights of each route but the control route.
     pub routes: Vec<Vec<(Bytes, u8)>>,
@@ -61,7 +61,7 @@ pub(crate) struct QueryProgram {
 
 /// Whether an exchange that is far larger than predicted fails the job.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum SizeCheck {
+pub enum SizeCheck {
     Off,
     On,
     /// For most exchanges, which `seed` selects, any row is too many.
@@ -78,14 +78,14 @@ impl QueryProgram {
         run_compute_unless(!has_many_rows, move || Ok(encode_message(&self))).await
     }
 
-    pub async fn decode(bytes: Bytes) -> Result<Self> {
+    pub(crate) async fn decode(bytes: Bytes) -> Result<Self> {
         run_compute_unless(bytes.len() <= MAX_INLINE_DECODED_BYTES, move || decode_message(&bytes))
             .await
     }
 
-    pub async fn run(
+    pub(crate) async fn run(
         &self,
-        executor: &ExecutorState,
+        executor: &RankExecutor,
         rank: &Rank,
         communicator: &Communicator,
     ) -> JobResult<()> {
@@ -106,7 +106,7 @@ impl QueryProgram {
 
     async fn evaluate_plan(
         &self,
-        executor: &ExecutorState,
+        executor: &RankExecutor,
         rank: &Rank,
         profiler: &Profiler,
         communicator: &Communicator,
@@ -179,7 +179,7 @@ fn create_ready_receiver<T>(value: T) -> oneshot::Receiver<T> {
 }
 
 /// Whether `root` has operators that combine values on all ranks and need the result on all ranks.
-pub(super) fn needs_central_tree(root: &Plan) -> bool {
+pub fn needs_central_tree(root: &Plan) -> bool {
     root.contains_operator(&|operator| {
         matches!(operator, Plan::Recursive(_))
             || matches!(operator, Plan::NodeIndex(_))
@@ -188,7 +188,7 @@ pub(super) fn needs_central_tree(root: &Plan) -> bool {
 }
 
 /// Hashes the operators and functions of `root`, but not its literals.
-pub(crate) fn compute_shape(root: &Plan) -> u32 {
+pub fn compute_shape(root: &Plan) -> u32 {
     let mut hasher = Xxh3Default::new();
     root.visit_operators(&mut |operator| {
         discriminant(operator).hash(&mut hasher);

@@ -2,15 +2,16 @@
 
 use std::future::pending;
 
+use cutwise_execution::compute_shape;
 use cutwise_metadata::SetupPolicy;
 use cutwise_planner::PlannedQuery;
 use tokio::time::Instant;
 
-use super::feedback::SizeSource;
-use super::planning::PlannedAttempt;
-use super::search::{MAX_UNCHECKED_COST_RATIO, SearchInput};
-use super::sizing::StartedAttempt;
-use super::{QueryRun, compute_shape};
+use crate::QueryRun;
+use crate::feedback::SizeSource;
+use crate::planning::PlannedAttempt;
+use crate::search::{MAX_UNCHECKED_COST_RATIO, SearchInput};
+use crate::sizing::StartedAttempt;
 
 /// A plan on measured sizes is replaced only by one that is this many times faster.
 const MIN_REPEATED_GAIN: f64 = 3.0;
@@ -20,7 +21,7 @@ const REGRET_SHARE: f64 = 0.25;
 impl QueryRun<'_> {
     /// Returns only if a plan on measured sizes is faster than the rest of the job of `attempt`, or
     /// if neither is affordable.
-    pub(super) async fn find_faster_plan(
+    pub(crate) async fn find_faster_plan(
         &self,
         attempt: &PlannedAttempt,
         started: &StartedAttempt,

@@ -3,12 +3,12 @@
 use std::num::NonZeroUsize;
 
 use cutwise_algebra::ScanSize;
-use cutwise_job::PlanFeedback;
+use cutwise_execution::ObservedSizes;
 use cutwise_planner::{FilteredScan, MatchFactors, PlannedQuery};
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use crate::exchange::ObservedSizes;
+use crate::plan_feedback::PlanFeedback;
 
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// Sizes that differ by less than this factor are taken to need the same plan.
@@ -16,7 +16,7 @@ const MAX_SIZE_RATIO: f64 = 2.0;
 
 /// What the planner knows about a query beyond the statistics.
 #[derive(Clone, Default)]
-pub(super) struct KnownSizes {
+pub(crate) struct KnownSizes {
     /// The rows of each table, and then of each filtered scan, by the statistics alone.
     pub assumed_row_counts: Vec<f64>,
     /// One for each filtered scan, or none before a sizing pass.
@@ -30,14 +30,14 @@ pub(super) struct KnownSizes {
 
 /// What the exchanges of earlier attempts have shown.
 #[derive(Clone, Default)]
-pub(super) struct Corrections {
+pub(crate) struct Corrections {
     pub exchange_sizes: ObservedSizes,
     pub match_factors: MatchFactors,
     pub is_conservative: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum SizeSource {
+pub(crate) enum SizeSource {
     #[default]
     Statistics,
     /// The statistics, which were wrong for a query of the same shape with other input sizes.
@@ -121,7 +121,7 @@ impl Default for ShapeFeedback {
 
 impl ShapeFeedback {
     /// Returns what the last query of `shape` measured, if the statistics gave it similar inputs.
-    pub(super) fn find_sizes(&self, shape: u32, assumed_row_counts: &[f64]) -> Option<KnownSizes> {
+    pub(crate) fn find_sizes(&self, shape: u32, assumed_row_counts: &[f64]) -> Option<KnownSizes> {
         let sizes = self.0.lock().get(&shape).cloned()?;
         if are_similar(sizes.assumed_row_counts.iter().copied(), assumed_row_counts.iter().copied())
         {
@@ -132,7 +132,7 @@ impl ShapeFeedback {
             .then(|| KnownSizes { source, ..KnownSizes::new(assumed_row_counts.to_vec()) })
     }
 
-    pub(super) fn record_sizes(&self, shape: u32, sizes: KnownSizes) {
+    pub(crate) fn record_sizes(&self, shape: u32, sizes: KnownSizes) {
         if sizes.source == SizeSource::ThisQuery {
             self.0.lock().put(
                 shape,

@@ -1,4 +1,4 @@
-//! The one cache of derived data that jobs leave behind: programs, messages, stage outputs, slices.
+//! A cache of the derived data that jobs leave behind: programs, messages, stage outputs, slices.
 //!
 //! A value is named by a digest of its content, or of what it was computed from. Any value may be
 //! missing at any time, which costs time only.
@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_runtime::{EvictableCache, MemoryBudget, Reservation};
 use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
 use tokio::time::Instant;
+
+use crate::{EvictableCache, MemoryBudget, Reservation};
 
 /// The cache takes at most this share of the node's memory, and gives way to queries.
 const CAPACITY_DIVISOR: usize = 8;
@@ -49,7 +50,7 @@ struct Entry {
 }
 
 impl ContentCache {
-    pub(crate) fn new(memory: &MemoryBudget) -> Arc<Self> {
+    pub fn new(memory: &MemoryBudget) -> Arc<Self> {
         let cache = Arc::new(Self { memory: memory.open_account(), state: Mutex::default() });
         memory.register_cache(Arc::<Self>::downgrade(&cache));
         cache
@@ -96,7 +97,7 @@ impl ContentCache {
         self.memory.get_used_bytes()
     }
 
-    pub(crate) fn remove_expired_values(&self) {
+    pub fn remove_expired_values(&self) {
         let (now, mut state) = (Instant::now(), self.state.lock());
         while state.expiries.first().is_some_and(|(expiry_time, _)| *expiry_time <= now) {
             state.remove_first_entry();

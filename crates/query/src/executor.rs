@@ -1,0 +1,130 @@
+//! The execution component of a node.
+
+use std::sync::Arc;
+
+use cutwise_execution::RankExecutor;
+use cutwise_inference::InferenceCache;
+use cutwise_job::JobNode;
+use cutwise_metadata::prepare_all_subjects;
+use cutwise_types::{Batch, Error, Result, TableId};
+use futures::future::BoxFuture;
+use tokio_util::sync::CancellationToken;
+
+use crate::costs::ShapeCosts;
+use crate::feedback::ShapeFeedback;
+use crate::log::QueryLog;
+use crate::setup::{BackgroundSetups, start_background_setup};
+use crate::{
+    Admission, ExecutorConfig, Mode, QueryMetrics, QueryOrigin, QueryOutput, QueryRecord,
+    QueryRequest, QueryRun,
+};
+
+/// Coordinates this node's queries and runs its ranks of all jobs. Clones share one executor.
+#[derive(Clone)]
+pub struct Executor {
+    state: Arc<ExecutorState>,
+}
+
+/// The state that all queries on a node share.
+pub(crate) struct ExecutorState {
+    pub node: Arc<JobNode>,
+    pub ranks: Arc<RankExecutor>,
+    pub admission: Arc<Admission>,
+    pub query_log: QueryLog,
+    pub shape_costs: ShapeCosts,
+    pub shape_feedback: ShapeFeedback,
+    pub background_setups: BackgroundSetups,
+}
+
+impl Executor {
+    pub fn start(
+        config: ExecutorConfig,
+        admission: Arc<Admission>,
+        inference_cache: Arc<InferenceCache>,
+        shutdown: CancellationToken,
+    ) -> Self {
+        let node = JobNode::new(config, admission.clone(), shutdown);
+        let state = Arc::new(ExecutorState {
+            ranks: RankExecutor::start(&node, inference_cache),
+            admission,
+            query_log: QueryLog::default(),
+            shape_costs: ShapeCosts::default(),
+            shape_feedback: ShapeFeedback::default(),
+            background_setups: BackgroundSetups::default(),
+            node,
+        });
+        Self { state }
+    }
+
+    /// Plans and runs a query, retrying after faults. Dropping the future cancels it on every node.
+    pub fn run_query(&self, request: QueryRequest) -> BoxFuture<'_, Result<QueryOutput>> {
+        Box::pin(async move {
+            let output = QueryRun::new(&self.state, &request, Mode::Run).run(Mode::Run).await?;
+            start_background_setup(&self.state, request, &output.planned);
+            Ok(output)
+        })
+    }
+
+    /// Returns the lines of `EXPLAIN`, or of `EXPLAIN ANALYZE` if `is_analyzed`.
+    pub fn explain_query(
+        &self,
+        request: QueryRequest,
+        is_analyzed: bool,
+    ) -> BoxFuture<'_, Result<Vec<String>>> {
+        let mode = if is_analyzed { Mode::ExplainAnalyze } else { Mode::Explain };
+        Box::pin(async move { QueryRun::new(&self.state, &request, mode).explain(mode).await })
+    }
+
+    /// Gathers every table's statistics and builds the missing holder indexes, for the whole cluster.
+    pub async fn prepare_metadata(&self) -> Result<()> {
+        prepare_all_subjects(&self.state.ranks.metadata).await
+    }
+
+    /// Tells the holder indexes, in the background, of `rows` that this node inserts into `table`.
+    pub fn register_rows(&self, table: TableId, rows: &Batch) {
+        self.state.ranks.metadata.register_rows(table, rows);
+    }
+
+    /// Returns the last 100 queries that this node coordinated, newest first.
+    pub fn list_queries(&self) -> Vec<QueryRecord> {
+        self.state.query_log.list_records()
+    }
+
+    /// Logs the error that the client of a statement gets, whether or not the statement ran a query.
+    pub fn record_failure(&self, origin: &QueryOrigin, error: &Error) {
+        self.state.query_log.record_failure(origin, error);
+    }
+
+    /// Returns a new flow, which links serve like a query that was submitted at `submission_time`.
+    pub fn create_flow(&self, submission_time: i64) -> u64 {
+        let ids = &self.state.node.job_ids;
+        ids.generate_id(ids.assign_priority(submission_time)).to_flow()
+    }
+
+    pub fn get_query_metrics(&self) -> QueryMetrics {
+        self.state.query_log.metrics.clone()
+    }
+
+    /// Returns the memory of the compiled factor models that this node caches.
+    pub fn get_model_cache_bytes(&self) -> usize {
+        self.state.ranks.inference_cache.get_used_bytes()
+    }
+
+    /// Returns the number of ranks, of any coordinator's jobs, that are running on this node.
+    pub fn count_running_ranks(&self) -> usize {
+        self.state.admission.count_ranks()
+    }
+
+    /// Returns the memory of cached programs, messages, stage outputs and slices.
+    pub fn get_content_cache_bytes(&self) -> usize {
+        self.state.node.cache.get_used_bytes()
+    }
+
+    pub fn get_holder_index_bytes(&self) -> usize {
+        self.state.ranks.metadata.get_index_bytes()
+    }
+
+    pub fn count_fences(&self) -> usize {
+        self.state.node.count_fences()
+    }
+}
