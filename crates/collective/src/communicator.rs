@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
+use cutwise_runtime::trace::{record_receive, record_send};
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
@@ -119,6 +120,7 @@ impl Communicator {
             payload,
             is_multipath: self.is_multipath,
         };
+        record_send(destination, message.compute_key(), message.payload.len());
         self.endpoint.outbox.send_message(destination, message);
     }
 
@@ -150,7 +152,14 @@ impl Communicator {
 
     async fn receive_message(&self, source: Option<NodeId>) -> Message {
         let mailbox = &self.endpoint.mailbox;
-        let message = poll_fn(|context| mailbox.poll_message(&self.channel, source, context)).await;
+        let mut was_awaited = false;
+        let poll_message = poll_fn(|context| {
+            let poll = mailbox.poll_message(&self.channel, source, context);
+            was_awaited |= poll.is_pending();
+            poll
+        });
+        let (message, arrival_time) = poll_message.await;
+        record_receive(message.source, message.compute_key(), arrival_time, was_awaited);
         self.advance_clock(message.logical_time);
         message
     }

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, HashMap};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
+use cutwise_runtime::trace::MessageKey;
 use cutwise_runtime::{MemoryBudget, Reservation};
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{NodeId, Result, combine_hashes};
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 /// The labels that lead from a job's root channel to a stage, stripe or iteration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
@@ -55,6 +57,13 @@ pub struct Message {
     pub is_multipath: bool,
 }
 
+impl Message {
+    pub(crate) fn compute_key(&self) -> MessageKey {
+        let hash = self.channel.0.iter().fold(1, |hash, &label| combine_hashes(hash, label.into()));
+        MessageKey { channel: hash as u32, sequence: self.sequence }
+    }
+}
+
 /// Yields each source's messages on a channel in sequence order, and each at most once.
 #[derive(Default)]
 pub struct Mailbox(Mutex<State>);
@@ -64,7 +73,7 @@ pub struct Mailbox(Mutex<State>);
 struct State {
     channels: HashMap<ChannelId, Channel, FixedState>,
     /// By the channel's index, the source and the sequence number.
-    messages: BTreeMap<(u32, NodeId, u32), (Message, Reservation)>,
+    messages: BTreeMap<(u32, NodeId, u32), (Message, Instant, Reservation)>,
     next_sequences: HashMap<(u32, NodeId), u32, FixedState>,
 }
 
@@ -83,13 +92,13 @@ impl State {
         self.next_sequences.get(&(channel_index, source)).copied().unwrap_or(0)
     }
 
-    fn take_message(&mut self, index: u32, source: Option<NodeId>) -> Option<Message> {
+    fn take_message(&mut self, index: u32, source: Option<NodeId>) -> Option<(Message, Instant)> {
         let [first, last] = source.map_or([NodeId(0), NodeId(u16::MAX)], |source| [source; 2]);
         let mut keys = self.messages.range((index, first, 0)..=(index, last, u32::MAX));
         let (&key, _) = keys.find(|(key, _)| key.2 == self.get_next_sequence(index, key.1))?;
-        let (message, _) = self.messages.remove(&key)?;
+        let (message, arrival_time, _) = self.messages.remove(&key)?;
         self.next_sequences.insert((index, message.source), message.sequence + 1);
-        Some(message)
+        Some((message, arrival_time))
     }
 }
 
@@ -101,21 +110,22 @@ impl Mailbox {
         let channel = state.open_channel(&message.channel);
         let (index, wakers) = (channel.index, std::mem::take(&mut channel.wakers));
         if message.sequence >= state.get_next_sequence(index, message.source) {
-            state
-                .messages
-                .insert((index, message.source, message.sequence), (message, reservation));
+            state.messages.insert(
+                (index, message.source, message.sequence),
+                (message, Instant::now(), reservation),
+            );
         }
         wakers.into_iter().for_each(Waker::wake);
         Ok(())
     }
 
-    /// Takes the next message from `source`, or from any source if it is `None`.
+    /// Takes the next message from `source`, or from any source if it is `None`, with its arrival time.
     pub(crate) fn poll_message(
         &self,
         channel: &ChannelId,
         source: Option<NodeId>,
         context: &Context<'_>,
-    ) -> Poll<Message> {
+    ) -> Poll<(Message, Instant)> {
         let mut state = self.0.lock();
         let Channel { index, wakers } = &*state.open_channel(channel);
         let (index, has_waker) =
@@ -151,7 +161,9 @@ mod tests {
 
     fn poll_sequence(mailbox: &Mailbox) -> Poll<u32> {
         let context = Context::from_waker(Waker::noop());
-        mailbox.poll_message(&ChannelId::default(), None, &context).map(|message| message.sequence)
+        mailbox
+            .poll_message(&ChannelId::default(), None, &context)
+            .map(|(message, _)| message.sequence)
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cutwise_runtime::trace::measure_disk_access;
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::FallocateFlags;
@@ -164,7 +165,8 @@ impl FileReader for OpenFile {
 
     fn read_range(&self, range: Range<usize>) -> Result<Bytes> {
         let mut content = vec![0; range.len()];
-        let outcome = self.file.read_exact_at(&mut content, range.start as u64);
+        let outcome =
+            measure_disk_access(|| self.file.read_exact_at(&mut content, range.start as u64));
         outcome.map(|()| content.into()).map_err(|error| convert_read_error(error, &self.path))
     }
 }

@@ -14,6 +14,7 @@ use std::sync::atomic::{Ordering, compiler_fence};
 use std::{io, mem, ptr};
 
 use bytes::Bytes;
+use cutwise_runtime::trace::measure_disk_access;
 use cutwise_types::{Error, Result};
 use memmap2::{MmapOptions, MmapRaw};
 
@@ -57,10 +58,10 @@ impl FileReader for MappedFile {
         compiler_fence(Ordering::SeqCst);
         // SAFETY: `range` is inside the mapping, which the handler keeps readable, and the copy
         // initializes as many bytes of the allocation.
-        unsafe {
+        measure_disk_access(|| unsafe {
             ptr::copy_nonoverlapping(start.add(range.start), content.as_mut_ptr(), range.len());
             content.set_len(range.len());
-        }
+        });
         compiler_fence(Ordering::SeqCst);
         match ACTIVE_MAPPING.take() {
             Some(_) => Ok(content.into()),

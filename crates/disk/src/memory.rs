@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
+use cutwise_runtime::trace::measure_disk_access;
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -15,6 +17,8 @@ use crate::{Disk, FileReader};
 pub struct MemoryDisk {
     state: Mutex<State>,
     reserve_lock: Mutex<()>,
+    /// Shared with the readers.
+    read_delay: Arc<Mutex<Duration>>,
 }
 
 /// A copy of all files of a [`MemoryDisk`]. The default image is an empty disk.
@@ -46,6 +50,7 @@ struct MemoryFile {
 
 struct MemoryReader {
     content: Bytes,
+    read_delay: Arc<Mutex<Duration>>,
     has_unreadable_sector: Arc<AtomicBool>,
 }
 
@@ -107,6 +112,11 @@ impl MemoryDisk {
         self.state.lock().failing_read_name = name.map(str::to_owned);
     }
 
+    /// Makes each read of an open file block its thread for `delay` of real time.
+    pub fn set_read_delay(&self, delay: Duration) {
+        *self.read_delay.lock() = delay;
+    }
+
     pub fn take_image(&self) -> DiskImage {
         self.state.lock().image.clone()
     }
@@ -159,6 +169,8 @@ impl FileReader for MemoryReader {
         if self.has_unreadable_sector.load(Ordering::Relaxed) {
             return Err(Error::corrupted(format!("cannot read bytes {range:?}: I/O error")));
         }
+        let delay = *self.read_delay.lock();
+        measure_disk_access(|| std::thread::sleep(delay));
         self.content.read_range(range)
     }
 }
@@ -175,8 +187,11 @@ impl Disk for MemoryDisk {
         }
         Ok(state.image.files.get(name).map(|file| {
             let has_unreadable_sector = file.has_unreadable_sector.clone();
-            Box::new(MemoryReader { content: file.content.clone().into(), has_unreadable_sector })
-                as _
+            Box::new(MemoryReader {
+                content: file.content.clone().into(),
+                read_delay: self.read_delay.clone(),
+                has_unreadable_sector,
+            }) as _
         }))
     }
 

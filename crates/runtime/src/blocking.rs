@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use tokio::task::JoinError;
 
+use crate::trace::{WorkKind, WorkTimer};
+
 thread_local! {
     static RUNS_INLINE: Cell<bool> = const { Cell::new(false) };
     static SIMULATED_DISK_LATENCY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
@@ -27,6 +29,7 @@ pub(crate) fn runs_inline() -> bool {
 
 /// Runs disk I/O on another thread.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let _timer = WorkTimer::start(WorkKind::FileOperation);
     if runs_inline() {
         // A simulated crash can come before the operation, or before its result is seen.
         sleep_half_of_disk_latency().await;

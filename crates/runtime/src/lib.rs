@@ -12,6 +12,7 @@ mod message;
 mod planted_fault;
 mod stopwatch;
 mod task;
+pub mod trace;
 
 pub use blocking::{run_blocking, run_inline_on_this_thread, set_simulated_disk_latency};
 pub use compute::{

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use cutwise_runtime::trace::measure_disk_access;
 use cutwise_types::{Error, SqlState};
 
 /// Spilling leaves this much of the disk, or a twentieth of a small one, to the tables and the log.
@@ -37,11 +38,11 @@ impl SpillFile for File {
         if free_bytes.saturating_sub(bytes.len() as u64) < min_free_bytes {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.write_all_at(bytes, offset)
+        measure_disk_access(|| self.write_all_at(bytes, offset))
     }
 
     fn read_bytes(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(bytes, offset)
+        measure_disk_access(|| self.read_exact_at(bytes, offset))
     }
 }
 

@@ -28,6 +28,7 @@ pub use self::scope::{
     get_computation_state, is_in_computation, set_scratch_budget,
 };
 use crate::blocking::{join_task, runs_inline};
+use crate::trace::{WorkKind, WorkTimer};
 
 /// The longest wait of a new computation for a core that a long one has.
 const TIME_SLICE: Duration = Duration::from_millis(5);
@@ -60,7 +61,9 @@ pub async fn run_compute_unless<T: Send + 'static>(
             .unwrap_or_else(|_| Err(Error::internal("an operator panicked")))
     };
     let scope = ComputationScope::default();
-    let work = scope.enclose_work(work);
+    let timer =
+        WorkTimer::start(if is_short { WorkKind::ShortComputation } else { WorkKind::Computation });
+    let work = WorkTimer::enclose_work(timer.as_ref(), scope.enclose_work(work));
     if is_short || runs_inline() {
         return work();
     }

@@ -7,6 +7,8 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
+use crate::trace::{ThreadWait, measure_thread_wait};
+
 thread_local! {
     static CURRENT_STATE: RefCell<Option<Arc<State>>> = const { RefCell::new(None) };
 }
@@ -80,7 +82,7 @@ pub(crate) fn hold_guard<T: Any + Send + Sync>(create: impl FnOnce() -> T) {
 pub(crate) fn run_without_core<T>(wait: impl FnOnce() -> T) -> T {
     let Some(state) = CURRENT_STATE.with_borrow(Clone::clone) else { return wait() };
     state.is_blocked.send_replace(true);
-    let output = run_with_state(None, wait);
+    let output = measure_thread_wait(ThreadWait::Memory, || run_with_state(None, wait));
     state.is_blocked.send_replace(false);
     yield_if_preempted();
     output
