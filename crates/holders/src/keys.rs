@@ -1,7 +1,7 @@
 //! Key codes.
 //!
 //! Consecutive identifiers get consecutive codes, so that the ranges of a node's keys compress. That
-//! holds for integers, for texts that end in a number, and for composite keys that end in either.
+//! holds for integers, for texts that differ in their last number, and for composite keys that end in either.
 
 use cutwise_types::{
     Batch, Column, ColumnData, Value, combine_hashes, hash_column, hash_rows, hash_text, hash_value,
@@ -16,7 +16,9 @@ pub const NULL_CODE: KeyCode = -0x5555_5555;
 
 /// With this many bits, three million keys have a collision with a probability under 2%.
 const HASHED_CODE_BITS: u32 = 48;
-/// This many final digits of a text, or bits of a composite key, are added to the hash of the rest.
+/// A collision of variables enlarges the messages of every query, so 100 million have one with only 7%.
+const VARIABLE_CODE_BITS: u32 = 56;
+/// This many digits of a text's last number, or bits of a composite key, are added to the hash of the rest.
 const SERIAL_DIGIT_COUNT: usize = 6;
 const SERIAL_BITS: u32 = 20;
 
@@ -69,16 +71,27 @@ fn compute_value_code(value: &Value) -> KeyCode {
 }
 
 fn compute_serial_code(text: &str) -> KeyCode {
-    let digit_count =
-        text.bytes().rev().take(SERIAL_DIGIT_COUNT).take_while(u8::is_ascii_digit).count();
-    let (prefix, digits) = text.split_at(text.len() - digit_count);
-    let number = digits.bytes().fold(0, |number, digit| 10 * number + KeyCode::from(digit - b'0'));
-    truncate_hash(combine_hashes(hash_text(prefix), digit_count as u64)) + number
+    let (hash, number) = split_serial_number(text);
+    truncate_hash(hash) + number
 }
 
-/// Returns the code of a factor model's variable. Compiled sections store these uniform hashes.
+/// Returns the code of a factor model's variable. Section files store these codes, so a change needs a
+/// new version of their format.
 pub fn compute_text_code(text: &str) -> KeyCode {
-    truncate_hash(hash_text(text))
+    let (hash, number) = split_serial_number(text);
+    (hash >> (u64::BITS - VARIABLE_CODE_BITS)) as KeyCode + number
+}
+
+/// Returns a hash of `text` without the final digits of its last number, and the value of those digits.
+fn split_serial_number(text: &str) -> (u64, KeyCode) {
+    let end = text.bytes().rposition(|byte| byte.is_ascii_digit()).map_or(0, |index| index + 1);
+    let (head, suffix) = text.split_at(end);
+    let digit_count =
+        head.bytes().rev().take(SERIAL_DIGIT_COUNT).take_while(u8::is_ascii_digit).count();
+    let (prefix, digits) = head.split_at(end - digit_count);
+    let number = digits.bytes().fold(0, |number, digit| 10 * number + KeyCode::from(digit - b'0'));
+    let hash = combine_hashes(hash_text(prefix), digit_count as u64);
+    (if suffix.is_empty() { hash } else { combine_hashes(hash, hash_text(suffix)) }, number)
 }
 
 #[cfg(test)]
@@ -107,6 +120,20 @@ mod tests {
             let run_count = codes.chunk_by(|left, right| left + 1 == *right).count();
             assert!(codes.len() == rows.len() && run_count <= 8, "{:?}: {run_count} runs", rows[0]);
         }
+    }
+
+    #[test]
+    fn numbered_variables_have_distinct_codes_in_few_runs() {
+        let names = (0..4000).flat_map(|index| {
+            ["pole_#", "s017_pole_#", "pole_#_failed", "pole_#_é", "#"]
+                .map(|pattern| pattern.replace('#', &index.to_string()))
+        });
+        let mut codes = Vec::from_iter(names.map(|name| compute_text_code(&name)));
+        codes.sort_unstable();
+        codes.dedup();
+        let run_count = codes.chunk_by(|left, right| left + 1 == *right).count();
+        // One run for each pattern and number of digits.
+        assert_eq!((codes.len(), run_count), (20_000, 20));
     }
 
     #[test]

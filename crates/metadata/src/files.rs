@@ -20,7 +20,7 @@ use crate::coverage::Coverage;
 use crate::epoch::{ChargedHolders, Epoch, EpochKeys, LoadedKeys, SideScan};
 use crate::{DescribedRows, Publication, Subject, SubjectId};
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 const MANIFEST_SUFFIX: &str = ".manifest";
 const BLOB_SUFFIX: &str = ".keys";
 /// A smaller blob is part of the manifest.
