@@ -11,7 +11,7 @@ use cutwise_types::{NodeId, Result};
 use futures::future::try_join_all;
 use itertools::Itertools;
 
-use crate::census::{Census, Decision, Step};
+use crate::key_counts::{Decision, KeyCounts, Step};
 use crate::shared_buckets::find_shared_buckets;
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
 use crate::{HolderMap, IndexMemory, KeyCode, KeySet, Sides};
@@ -30,9 +30,9 @@ pub async fn build_index(
     let (mut keys, mut history) = (keys.clone(), Vec::new());
     loop {
         let channel = communicator.open_channel(history.len());
-        let census = Census::new(channel.rank(), &keys);
-        let census = channel.reduce(&trees[0], census, Census::merge).await?;
-        let decision = census.map(|census| census.choose_step(&history, direct_key_count));
+        let counts = KeyCounts::new(channel.rank(), &keys);
+        let counts = channel.reduce(&trees[0], counts, KeyCounts::merge).await?;
+        let decision = counts.map(|counts| counts.choose_step(&history, direct_key_count));
         let decision = channel.broadcast(&trees[0], decision).await?;
         history.push(decision);
         let root_tree = |tree: &Tree| move_root(tree, decision.dominant_rank.unwrap_or(tree.root));

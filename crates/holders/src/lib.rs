@@ -10,13 +10,13 @@
 //! a rank that has since deleted the key, which costs a message and changes no answer.
 
 mod build;
-mod census;
 mod directory;
 mod directory_changes;
 mod guesses;
 mod holder_lookup;
 mod holder_map;
 mod holders;
+mod key_counts;
 mod key_digest;
 mod key_set;
 mod keys;

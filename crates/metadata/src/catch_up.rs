@@ -7,7 +7,7 @@ use cutwise_runtime::encode_message;
 use cutwise_types::{NodeId, Result};
 
 use crate::requests::MetadataRequest;
-use crate::{Content, IndexDefinition, Metadata, Publication, Subject, SubjectId, Version};
+use crate::{Content, IndexDefinition, Metadata, MetadataId, MetadataKey, Publication, Version};
 
 /// A reply keeps its link busy even after a timeout, and one publication can take minutes as
 /// background traffic. The call fails sooner if the neighbour becomes unreachable.
@@ -23,15 +23,15 @@ pub(crate) async fn adopt_newer_publications(metadata: &Metadata, neighbour: Nod
             metadata.entries.lock().iter().map(|(id, entry)| (*id, entry.publication.version)),
         );
         let request = MetadataRequest::FetchNewerPublications(versions.clone());
-        let publications: Vec<(Subject, Publication)> =
+        let publications: Vec<(MetadataKey, Publication)> =
             metadata.node.mesh.send_request(neighbour, &request, TIMEOUT).await?;
         if publications.is_empty() {
             return Ok(());
         }
-        for (subject, publication) in publications {
-            versions.insert(subject.compute_id(), publication.version);
-            if Some(publication.version) > metadata.get_version(&subject) {
-                metadata.store_publication(&subject, publication, None);
+        for (metadata_key, publication) in publications {
+            versions.insert(metadata_key.compute_id(), publication.version);
+            if Some(publication.version) > metadata.get_version(&metadata_key) {
+                metadata.store_publication(&metadata_key, publication, None);
             }
         }
     }
@@ -40,8 +40,8 @@ pub(crate) async fn adopt_newer_publications(metadata: &Metadata, neighbour: Nod
 /// Returns the next part of them. Leaves out the indexes that the requester may have evicted as unused.
 pub(crate) fn list_newer_publications(
     metadata: &Metadata,
-    versions: &BTreeMap<SubjectId, Version>,
-) -> Vec<(Subject, Publication)> {
+    versions: &BTreeMap<MetadataId, Version>,
+) -> Vec<(MetadataKey, Publication)> {
     let entries = metadata.entries.lock();
     let newer_entries = entries.iter().filter(|(id, entry)| match versions.get(id) {
         Some(&version) => entry.publication.version > version,
@@ -52,7 +52,7 @@ pub(crate) fn list_newer_publications(
     });
     let (mut publications, mut byte_count) = (Vec::new(), 0);
     for (_, entry) in newer_entries {
-        publications.push(((*entry.subject).clone(), entry.publication.clone()));
+        publications.push(((*entry.metadata_key).clone(), entry.publication.clone()));
         byte_count += encode_message(&entry.publication).len();
         if byte_count >= REPLY_BYTES {
             break;

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::epochs::RETAINED_EPOCH_COUNT;
 use crate::leader::run_directory_job;
-use crate::{Metadata, SubjectId, Version};
+use crate::{Metadata, MetadataId, Version};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(60);
@@ -29,7 +29,7 @@ type DirectoryHistory = VecDeque<(Version, Arc<KeyDirectory>)>;
 
 #[derive(Default)]
 pub(crate) struct Directories {
-    histories: Mutex<BTreeMap<SubjectId, DirectoryHistory>>,
+    histories: Mutex<BTreeMap<MetadataId, DirectoryHistory>>,
     /// Whether a directory was evicted since the last check for missing ones.
     has_evicted: AtomicBool,
 }
@@ -37,17 +37,28 @@ pub(crate) struct Directories {
 impl Directories {
     pub fn find_directory(
         &self,
-        subject: SubjectId,
+        metadata_id: MetadataId,
         version: Version,
     ) -> Option<Arc<KeyDirectory>> {
         Some(
-            self.histories.lock().get(&subject)?.iter().find(|entry| entry.0 == version)?.1.clone(),
+            self.histories
+                .lock()
+                .get(&metadata_id)?
+                .iter()
+                .find(|entry| entry.0 == version)?
+                .1
+                .clone(),
         )
     }
 
-    pub fn insert_directory(&self, subject: SubjectId, version: Version, directory: KeyDirectory) {
+    pub fn insert_directory(
+        &self,
+        metadata_id: MetadataId,
+        version: Version,
+        directory: KeyDirectory,
+    ) {
         let mut histories = self.histories.lock();
-        let history = histories.entry(subject).or_default();
+        let history = histories.entry(metadata_id).or_default();
         history.truncate(RETAINED_EPOCH_COUNT - 1);
         history.push_front((version, Arc::new(directory)));
     }
@@ -67,10 +78,10 @@ pub(crate) async fn maintain_directories(metadata: Arc<Metadata>) {
         if metadata.directories.has_evicted.swap(false, Ordering::Relaxed) {
             sleep(RETRY_DELAY).await;
         }
-        let subjects = choose_subjects(&metadata);
-        metadata.directories.histories.lock().retain(|id, _| subjects.contains(id));
+        let metadata_ids = choose_indexes(&metadata);
+        metadata.directories.histories.lock().retain(|id, _| metadata_ids.contains(id));
         let mut has_failed = false;
-        for id in subjects {
+        for id in metadata_ids {
             // A fold that is already running would not extend the new directory.
             metadata.refreshes.wait_until_idle(id).await;
             let Some(entry) = metadata.entries.lock().get(&id).cloned() else { continue };
@@ -82,7 +93,7 @@ pub(crate) async fn maintain_directories(metadata: Arc<Metadata>) {
             metadata.directories.insert_directory(id, version, KeyDirectory::default());
             let chunk_count = summary.encoded_bytes.div_ceil(CHUNK_BYTES).max(1) as usize;
             if let Err(error) =
-                run_directory_job(&metadata, &entry.subject, version, chunk_count).await
+                run_directory_job(&metadata, &entry.metadata_key, version, chunk_count).await
             {
                 tracing::debug!(?error, "cannot fill the directory of a holder index");
                 metadata.directories.histories.lock().remove(&id);
@@ -96,7 +107,7 @@ pub(crate) async fn maintain_directories(metadata: Arc<Metadata>) {
 }
 
 /// Returns the domains, and the other indexes that have gained keys, as far as they fit the limits.
-fn choose_subjects(metadata: &Metadata) -> Vec<SubjectId> {
+fn choose_indexes(metadata: &Metadata) -> Vec<MetadataId> {
     if metadata.find_leader() != metadata.node.id || !*metadata.node.store.watch_readable().borrow()
     {
         return Vec::new();

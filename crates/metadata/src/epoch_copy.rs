@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::epoch::{Epoch, LoadedKeys};
 use crate::requests::MetadataRequest;
-use crate::{IndexDefinition, Metadata, SubjectId, Version};
+use crate::{IndexDefinition, Metadata, MetadataId, Version};
 
 /// Other background messages wait for one piece only.
 const PIECE_BYTES: usize = 32 << 10;
@@ -35,7 +35,7 @@ const MAX_BUCKET_COUNT: usize = 8192;
 /// Names the difference between two epochs of a rank.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CopyName {
-    subject: SubjectId,
+    metadata_id: MetadataId,
     rank: NodeId,
     /// `None` for a complete copy.
     base: Option<Version>,
@@ -53,7 +53,7 @@ pub(crate) struct CopyPiece {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CopyRequest {
-    subject: SubjectId,
+    metadata_id: MetadataId,
     rank: NodeId,
     version: Version,
     /// The epochs that the requester has.
@@ -105,15 +105,15 @@ pub(crate) fn start_copy(
     base: Option<Version>,
 ) {
     let Some(&host) = list_other_hosts(rank).first() else { return };
-    let (metadata, home, subject) = (metadata.clone(), rank.id(), definition.compute_id());
-    let state = metadata.epochs.get_copy_state(subject, home);
+    let (metadata, home, metadata_id) = (metadata.clone(), rank.id(), definition.compute_id());
+    let state = metadata.epochs.get_copy_state(metadata_id, home);
     *state.unsent_epoch.lock() = Some((host, epoch));
     rank.node.spawn_task(async move {
         let mut common_epoch = state.common_epoch.lock().await;
         let Some((host, epoch)) = state.unsent_epoch.lock().take() else { return };
         let base = match common_epoch.take() {
             Some((other_host, epoch)) if other_host == host => Some(epoch),
-            _ => base.and_then(|base| metadata.epochs.find_epoch(subject, home, base)),
+            _ => base.and_then(|base| metadata.epochs.find_epoch(metadata_id, home, base)),
         };
         for base in base.map(Some).into_iter().chain([None]) {
             match send_copy(&metadata, host, &definition, home, base, &epoch).await {
@@ -136,8 +136,8 @@ async fn send_copy(
     epoch: &Epoch,
 ) -> Result<bool> {
     let base_version = base.as_ref().map(|base| base.version);
-    let subject = definition.compute_id();
-    let name = CopyName { subject, rank, base: base_version, version: epoch.version };
+    let metadata_id = definition.compute_id();
+    let name = CopyName { metadata_id, rank, base: base_version, version: epoch.version };
     let mut digest = None;
     if base.is_none()
         && let Some(keys) = epoch.load_keys(metadata).await?
@@ -198,7 +198,7 @@ pub(crate) async fn digest_local_keys(
 /// Returns `false` if this node lacks the copy's base or its earlier pieces.
 pub(crate) async fn store_piece(metadata: &Metadata, piece: CopyPiece) -> Result<bool> {
     let CopyPiece { name, offset, .. } = piece;
-    let state = metadata.epochs.get_copy_state(name.subject, name.rank);
+    let state = metadata.epochs.get_copy_state(name.metadata_id, name.rank);
     let mut bytes = match state.partial_copy.lock().take() {
         _ if offset == 0 => Vec::new(),
         Some((partial_name, bytes)) if partial_name == name && bytes.len() == offset => bytes,
@@ -216,16 +216,20 @@ pub(crate) async fn store_piece(metadata: &Metadata, piece: CopyPiece) -> Result
 pub(crate) async fn fetch_copy(
     metadata: &Metadata,
     rank: &Rank,
-    subject: SubjectId,
+    metadata_id: MetadataId,
     version: Version,
 ) -> Result<()> {
-    let epochs = metadata.epochs.list_epochs(subject, rank.id());
+    let epochs = metadata.epochs.list_epochs(metadata_id, rank.id());
     let mut bases = Vec::new();
     for epoch in epochs {
         bases.extend(epoch.load_keys(metadata).await?.map(|_| epoch.version));
     }
-    let request =
-        MetadataRequest::FetchEpochCopy(CopyRequest { subject, rank: rank.id(), version, bases });
+    let request = MetadataRequest::FetchEpochCopy(CopyRequest {
+        metadata_id,
+        rank: rank.id(),
+        version,
+        bases,
+    });
     if let Some((name, changes)) =
         rank.node.mesh.fetch_from_nodes(&list_other_hosts(rank), request).await
     {
@@ -238,13 +242,14 @@ pub(crate) async fn serve_copy(
     metadata: &Metadata,
     request: CopyRequest,
 ) -> Option<(CopyName, EncodedKeys)> {
-    let CopyRequest { subject, rank, version, bases } = request;
-    let epoch = metadata.epochs.find_epoch(subject, rank, version)?;
-    let mut epochs = metadata.epochs.list_epochs(subject, rank);
-    epochs.extend(metadata.epochs.get_copy_state(subject, rank).received_epoch.lock().clone());
+    let CopyRequest { metadata_id, rank, version, bases } = request;
+    let epoch = metadata.epochs.find_epoch(metadata_id, rank, version)?;
+    let mut epochs = metadata.epochs.list_epochs(metadata_id, rank);
+    epochs.extend(metadata.epochs.get_copy_state(metadata_id, rank).received_epoch.lock().clone());
     epochs.retain(|epoch| bases.contains(&epoch.version));
     let base = epochs.into_iter().max_by_key(|epoch| epoch.version);
-    let name = CopyName { subject, rank, base: base.as_ref().map(|base| base.version), version };
+    let name =
+        CopyName { metadata_id, rank, base: base.as_ref().map(|base| base.version), version };
     let changes = encode_changes(metadata, base, &epoch, None).await.ok()??;
     (changes.bytes.len() <= MAX_FETCHED_BYTES).then_some((name, changes))
 }
@@ -295,14 +300,15 @@ async fn encode_changes(
 }
 
 async fn store_copy(metadata: &Metadata, name: CopyName, changes: EncodedKeys) -> Result<bool> {
-    let (CopyName { subject, rank, version, .. }, store) = (name, &metadata.epochs);
-    let base = name.base.and_then(|base| store.find_epoch(subject, rank, base));
+    let (CopyName { metadata_id, rank, version, .. }, store) = (name, &metadata.epochs);
+    let base = name.base.and_then(|base| store.find_epoch(metadata_id, rank, base));
     let base_keys = load_base_keys(metadata, base.as_ref()).await?;
     let Some(base_keys) = base_keys.filter(|_| base.is_some() == name.base.is_some()) else {
         return Ok(false);
     };
     let memory = store.memory.clone();
-    let local_keys = std::mem::take(&mut *store.get_copy_state(subject, rank).local_keys.lock());
+    let local_keys =
+        std::mem::take(&mut *store.get_copy_state(metadata_id, rank).local_keys.lock());
     let epoch = compute_keys(changes.key_count + base_keys.known.count_entries(), move || {
         let EpochChanges { holders, mut added, deleted, reused_keys } = changes.decode_value()?;
         if let Some((buckets, expected_digest)) = reused_keys {
@@ -317,12 +323,12 @@ async fn store_copy(metadata: &Metadata, name: CopyName, changes: EncodedKeys) -
     .await?;
     let Some(epoch) = epoch else { return Ok(false) };
     if rank != metadata.node.id {
-        *store.get_copy_state(subject, rank).received_epoch.lock() = Some(epoch.clone());
+        *store.get_copy_state(metadata_id, rank).received_epoch.lock() = Some(epoch.clone());
     }
-    store.insert_epoch(subject, rank, epoch);
+    store.insert_epoch(metadata_id, rank, epoch);
     // Otherwise the publication is still on its way, and will have the copy saved.
-    if metadata.find_publication(subject).is_some_and(|current| current.version == version) {
-        metadata.persistence.schedule_save(subject);
+    if metadata.find_publication(metadata_id).is_some_and(|current| current.version == version) {
+        metadata.persistence.schedule_save(metadata_id);
     }
     Ok(true)
 }

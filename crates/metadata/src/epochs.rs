@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::directories::Directories;
 use crate::epoch::Epoch;
 use crate::epoch_copy::CopyState;
-use crate::{SubjectId, Version};
+use crate::{MetadataId, Version};
 
 /// A query names the epoch that was current when it was planned, so a few are enough. The least
 /// recently used one is evicted: a refresh that fails may install an epoch that nothing ever names.
@@ -28,7 +28,7 @@ struct EpochHistory {
 }
 
 pub(crate) struct EpochStore {
-    histories: Mutex<BTreeMap<(SubjectId, NodeId), EpochHistory>>,
+    histories: Mutex<BTreeMap<(MetadataId, NodeId), EpochHistory>>,
     pub memory: IndexMemory,
     max_retained_bytes: usize,
     directories: Arc<Directories>,
@@ -79,48 +79,52 @@ impl EpochStore {
 
     pub fn find_epoch(
         &self,
-        subject: SubjectId,
+        metadata_id: MetadataId,
         rank: NodeId,
         version: Version,
     ) -> Option<Arc<Epoch>> {
         let mut histories = self.histories.lock();
-        let epochs = &mut histories.get_mut(&(subject, rank))?.epochs;
+        let epochs = &mut histories.get_mut(&(metadata_id, rank))?.epochs;
         let epoch = epochs.remove(epochs.iter().position(|epoch| epoch.version == version)?)?;
         epochs.push_front(epoch.clone());
         Some(epoch)
     }
 
     /// Returns each rank's part of the epoch `version`.
-    pub fn list_ranks(&self, subject: SubjectId, version: Version) -> Vec<(NodeId, Arc<Epoch>)> {
-        let keys = (subject, NodeId(0))..=(subject, NodeId(u16::MAX));
+    pub fn list_ranks(
+        &self,
+        metadata_id: MetadataId,
+        version: Version,
+    ) -> Vec<(NodeId, Arc<Epoch>)> {
+        let keys = (metadata_id, NodeId(0))..=(metadata_id, NodeId(u16::MAX));
         let ranks = Vec::from_iter(self.histories.lock().range(keys).map(|(key, _)| key.1));
-        let find_part = |rank| Some((rank, self.find_epoch(subject, rank, version)?));
+        let find_part = |rank| Some((rank, self.find_epoch(metadata_id, rank, version)?));
         ranks.into_iter().filter_map(find_part).collect()
     }
 
-    pub fn list_epochs(&self, subject: SubjectId, rank: NodeId) -> Vec<Arc<Epoch>> {
+    pub fn list_epochs(&self, metadata_id: MetadataId, rank: NodeId) -> Vec<Arc<Epoch>> {
         let histories = self.histories.lock();
         histories
-            .get(&(subject, rank))
+            .get(&(metadata_id, rank))
             .into_iter()
             .flat_map(|history| history.epochs.clone())
             .collect()
     }
 
     /// Replaces any epoch with the same version.
-    pub fn insert_epoch(&self, subject: SubjectId, rank: NodeId, epoch: Arc<Epoch>) {
+    pub fn insert_epoch(&self, metadata_id: MetadataId, rank: NodeId, epoch: Arc<Epoch>) {
         let mut histories = self.histories.lock();
-        let epochs = &mut histories.entry((subject, rank)).or_default().epochs;
+        let epochs = &mut histories.entry((metadata_id, rank)).or_default().epochs;
         epochs.retain(|other| other.version != epoch.version);
         epochs.truncate(RETAINED_EPOCH_COUNT - 1);
         epochs.push_front(epoch);
     }
 
-    pub fn get_copy_state(&self, subject: SubjectId, rank: NodeId) -> Arc<CopyState> {
-        self.histories.lock().entry((subject, rank)).or_default().copy_state.clone()
+    pub fn get_copy_state(&self, metadata_id: MetadataId, rank: NodeId) -> Arc<CopyState> {
+        self.histories.lock().entry((metadata_id, rank)).or_default().copy_state.clone()
     }
 
-    pub fn remove_subject(&self, subject: SubjectId) {
-        self.histories.lock().retain(|key, _| key.0 != subject);
+    pub fn remove_metadata(&self, metadata_id: MetadataId) {
+        self.histories.lock().retain(|key, _| key.0 != metadata_id);
     }
 }

@@ -1,6 +1,6 @@
-//! The files in which a node keeps each subject's latest publication and its parts of that epoch.
+//! The files in which a node keeps each metadata key's latest publication and its parts of that epoch.
 //!
-//! A subject has one manifest. Large layers of known keys and large holder maps have files of their
+//! A metadata key has one manifest. Large layers of known keys and large holder maps have files of their
 //! own, named by their hash, so a new epoch rewrites only what changed. A file that is missing, damaged
 //! or from another version of the program is discarded. crates/metadata/README.md has the format.
 
@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use crate::coverage::Coverage;
 use crate::epoch::{ChargedHolders, Epoch, EpochKeys, LoadedKeys, SideScan};
-use crate::{DescribedRows, Publication, Subject, SubjectId};
+use crate::{DescribedRows, MetadataId, MetadataKey, Publication};
 
 const FORMAT_VERSION: u8 = 4;
 const MANIFEST_SUFFIX: &str = ".manifest";
@@ -30,7 +30,7 @@ const REWRITE_DIVISOR: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
-    pub subject: Subject,
+    pub metadata_key: MetadataKey,
     pub publication: Publication,
     pub own_rows: Option<DescribedRows>,
     /// The parts of the epoch that `publication` names: this node's, and the copies that it keeps.
@@ -48,7 +48,7 @@ pub(crate) struct StoredEpoch {
 /// The form of [`LoadedKeys`] on the disk.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredKeys {
-    subject: SubjectId,
+    metadata_id: MetadataId,
     layers: Vec<StoredBlob>,
     pub coverage: Vec<Coverage>,
 }
@@ -105,7 +105,7 @@ impl StoredEpoch {
     /// Appends the blobs that are in memory to `blobs`. Records the keys as stored at once, so that a
     /// failed write is repeated only after the next change.
     pub fn new(
-        subject: SubjectId,
+        metadata_id: MetadataId,
         rank: NodeId,
         epoch: &Epoch,
         blobs: &mut Vec<Blob>,
@@ -117,7 +117,7 @@ impl StoredEpoch {
                 .map(|layer| Blob { bytes: layer.keys.get_bytes().clone(), hash: layer.hash })
                 .collect();
             let stored_keys = Arc::new(StoredKeys {
-                subject,
+                metadata_id,
                 layers: layers.iter().map(Into::into).collect(),
                 coverage: loaded.scans.iter().map(|scan| scan.published_rows.clone()).collect(),
             });
@@ -143,7 +143,7 @@ impl Manifest {
     }
 
     fn list_file_names(&self) -> BTreeSet<String> {
-        let id = self.subject.compute_id();
+        let id = self.metadata_key.compute_id();
         let blobs = self
             .epochs
             .iter()
@@ -156,18 +156,18 @@ impl Manifest {
     }
 }
 
-fn get_name_prefix(subject: SubjectId) -> String {
-    format!("metadata-{:032x}", u128::from_le_bytes(subject.0))
+fn get_name_prefix(metadata_id: MetadataId) -> String {
+    format!("metadata-{:032x}", u128::from_le_bytes(metadata_id.0))
 }
 
-fn get_blob_name(subject: SubjectId, hash: u128) -> String {
-    format!("{}-{hash:032x}{BLOB_SUFFIX}", get_name_prefix(subject))
+fn get_blob_name(metadata_id: MetadataId, hash: u128) -> String {
+    format!("{}-{hash:032x}{BLOB_SUFFIX}", get_name_prefix(metadata_id))
 }
 
-fn parse_subject_id(name: &str) -> Option<SubjectId> {
+fn parse_metadata_id(name: &str) -> Option<MetadataId> {
     let stem = name.strip_suffix(MANIFEST_SUFFIX).or(name.strip_suffix(BLOB_SUFFIX))?;
     let digits = stem.strip_prefix("metadata-")?.get(..32)?;
-    Some(SubjectId(u128::from_str_radix(digits, 16).ok()?.to_le_bytes()))
+    Some(MetadataId(u128::from_str_radix(digits, 16).ok()?.to_le_bytes()))
 }
 
 #[derive(Clone)]
@@ -196,9 +196,9 @@ impl MetadataFiles {
         Ok(manifests)
     }
 
-    /// Replaces the files of the manifest's subject. `blobs` has those that may be new. Blocking.
+    /// Replaces the files of the manifest's metadata key. `blobs` has those that may be new. Blocking.
     pub fn write_manifest(&self, manifest: &Manifest, blobs: &[Blob]) -> Result<()> {
-        let id = manifest.subject.compute_id();
+        let id = manifest.metadata_key.compute_id();
         let (old_names, names) =
             (self.list_files(|other| other == id)?, manifest.list_file_names());
         for blob in blobs {
@@ -214,7 +214,7 @@ impl MetadataFiles {
     }
 
     /// Blocking.
-    pub fn remove_subject(&self, id: SubjectId) -> Result<()> {
+    pub fn remove_metadata(&self, id: MetadataId) -> Result<()> {
         self.remove_files(self.list_files(|other| other == id)?)
     }
 
@@ -227,7 +227,7 @@ impl MetadataFiles {
         let files = self.clone();
         run_blocking(move || {
             let (stored, changes) = (&epoch.keys, epoch.holder_changes.clone());
-            let Some(bytes) = files.read_blob(stored.subject, &epoch.base_holders) else {
+            let Some(bytes) = files.read_blob(stored.metadata_id, &epoch.base_holders) else {
                 return Ok(None);
             };
             let Ok(map) = decode_message::<HolderMap>(&bytes) else { return Ok(None) };
@@ -236,7 +236,9 @@ impl MetadataFiles {
             let holders = Some(Arc::new(ChargedHolders::new(map, encoded, &memory)?));
             let mut loaded = LoadedKeys { holders, ..LoadedKeys::default() };
             for layer in &stored.layers {
-                let Some(bytes) = files.read_blob(stored.subject, layer) else { return Ok(None) };
+                let Some(bytes) = files.read_blob(stored.metadata_id, layer) else {
+                    return Ok(None);
+                };
                 let keys = KeySet::from_bytes(bytes).charge_memory(&memory)?;
                 loaded.known = loaded.known.with_keys(keys, &memory)?;
             }
@@ -249,12 +251,12 @@ impl MetadataFiles {
     }
 
     /// Removes a damaged file, so that an equal blob is written again.
-    fn read_blob(&self, subject: SubjectId, blob: &StoredBlob) -> Option<Bytes> {
+    fn read_blob(&self, metadata_id: MetadataId, blob: &StoredBlob) -> Option<Bytes> {
         let hash = match blob {
             StoredBlob::Inline(bytes) => return Some(bytes.clone()),
             StoredBlob::File { hash } => *hash,
         };
-        let name = get_blob_name(subject, hash);
+        let name = get_blob_name(metadata_id, hash);
         let content = self.read_file(&name).filter(|content| xxh3_128(content) == hash);
         if content.is_none() {
             let removal = self.disk.remove_file(&name);
@@ -277,9 +279,9 @@ impl MetadataFiles {
         xxh3_128_with_seed(payload, self.checksum_seed).to_le_bytes()
     }
 
-    fn list_files(&self, is_selected: impl Fn(SubjectId) -> bool) -> Result<BTreeSet<String>> {
+    fn list_files(&self, is_selected: impl Fn(MetadataId) -> bool) -> Result<BTreeSet<String>> {
         let names = self.disk.list_files()?.into_iter();
-        Ok(names.filter(|name| parse_subject_id(name).is_some_and(&is_selected)).collect())
+        Ok(names.filter(|name| parse_metadata_id(name).is_some_and(&is_selected)).collect())
     }
 
     fn remove_files(&self, names: BTreeSet<String>) -> Result<()> {

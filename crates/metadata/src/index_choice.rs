@@ -9,7 +9,7 @@ use cutwise_topology::Tree;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Content, Entry, IndexDefinition, Metadata, Subject, Version};
+use crate::{Content, Entry, IndexDefinition, Metadata, MetadataKey, Version};
 
 /// For this long after a pending key proved shared, ranks search one hop for holders, and after that
 /// missed too often, two hops.
@@ -55,7 +55,11 @@ impl Entry {
     }
 
     pub(crate) fn get_definition(&self) -> Option<&IndexDefinition> {
-        if let Subject::Index(definition) = &*self.subject { Some(definition) } else { None }
+        if let MetadataKey::Index(definition) = &*self.metadata_key {
+            Some(definition)
+        } else {
+            None
+        }
     }
 
     pub(crate) fn get_index(&self) -> Option<(&IndexDefinition, &Arc<IndexSummary>)> {
@@ -90,14 +94,14 @@ impl Metadata {
     }
 
     /// Returns the indexes that serve `plan`, or else the missing ones.
-    pub fn name_indexes(&self, plan: &Plan) -> Result<Vec<NamedIndex>, Vec<Subject>> {
+    pub fn name_indexes(&self, plan: &Plan) -> Result<Vec<NamedIndex>, Vec<MetadataKey>> {
         let (mut indexes, mut missing_indexes): (Vec<NamedIndex>, _) = (Vec::new(), Vec::new());
         for required in IndexDefinition::list_for_plan(plan) {
             let entry = self.find_index(&required);
             let Some((entry, (definition, summary))) =
                 entry.as_ref().and_then(|entry| Some((entry, entry.get_index()?)))
             else {
-                missing_indexes.push(Subject::Index(required));
+                missing_indexes.push(MetadataKey::Index(required));
                 continue;
             };
             let mut sides = definition.find_sides(&required).unwrap_or_default();

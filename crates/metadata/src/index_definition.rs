@@ -12,7 +12,7 @@ use cutwise_types::{DataType, Result, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::key_reader::read_codes;
-use crate::{Subject, SubjectId};
+use crate::{MetadataId, MetadataKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexDefinition {
@@ -77,8 +77,8 @@ impl IndexDefinition {
         definitions
     }
 
-    pub fn compute_id(&self) -> SubjectId {
-        Subject::Index(self.clone()).compute_id()
+    pub fn compute_id(&self) -> MetadataId {
+        MetadataKey::Index(self.clone()).compute_id()
     }
 
     pub fn find_side(&self, source: &KeySource) -> Option<Side> {

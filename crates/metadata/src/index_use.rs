@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::epoch::Epoch;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
-use crate::{Metadata, NamedIndex, SubjectId, suggest_refresh};
+use crate::{Metadata, MetadataId, NamedIndex, suggest_refresh};
 
 const TREE_CHANNEL: usize = 0;
 const NEIGHBOUR_CHANNEL: usize = 1;
@@ -57,15 +57,15 @@ impl IndexUse<'_> {
         tree: &Tree,
         first_view: oneshot::Sender<HolderView>,
     ) -> JobResult<HolderView> {
-        let subject = self.index.definition.compute_id();
-        let (epoch, mut keys) = self.load_keys(subject).await?;
+        let metadata_id = self.index.definition.compute_id();
+        let (epoch, mut keys) = self.load_keys(metadata_id).await?;
         if !self.index.consults_null && !keys.pending.is_empty() {
             let pending = keys.pending;
             keys.pending =
                 compute_keys(pending.len() / 8, move || Ok(pending.without_null())).await?;
         }
         keys.absent_ranks = self.rank.catalog.topology.list_nodes().difference(&self.rank.homes);
-        keys.directory = self.metadata.directories.find_directory(subject, self.index.version);
+        keys.directory = self.metadata.directories.find_directory(metadata_id, self.index.version);
         let guessed_keys =
             self.guess_holders(&channel, tree, epoch.as_deref(), keys.clone()).await?;
         let mut view = HolderView {
@@ -89,7 +89,7 @@ impl IndexUse<'_> {
             outcome.is_patched = true;
         }
         if outcome.has_shared_keys {
-            self.metadata.record_shared_keys(subject);
+            self.metadata.record_shared_keys(metadata_id);
         }
         view.map = outcome.holders;
         view.widespread_keys.merge(&outcome.widespread_keys);
@@ -101,9 +101,9 @@ impl IndexUse<'_> {
         let needs_refresh = view.is_patched || has_many_keys;
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
-        self.metadata.record_use(subject, self.index, tree, view.is_patched);
+        self.metadata.record_use(metadata_id, self.index, tree, view.is_patched);
         if needs_refresh && self.rank.id() == self.rank.control_tree.root {
-            suggest_refresh(self.metadata, subject);
+            suggest_refresh(self.metadata, metadata_id);
         }
         Ok(view)
     }
@@ -161,7 +161,10 @@ impl IndexUse<'_> {
         }
     }
 
-    async fn load_keys(&self, subject: SubjectId) -> JobResult<(Option<Arc<Epoch>>, RankKeys)> {
+    async fn load_keys(
+        &self,
+        metadata_id: MetadataId,
+    ) -> JobResult<(Option<Arc<Epoch>>, RankKeys)> {
         let NamedIndex { ref definition, version, sides, .. } = *self.index;
         if !holds_fragment(self.rank, definition, sides) {
             return Ok(Default::default());
@@ -173,7 +176,7 @@ impl IndexUse<'_> {
             let merge_sides = move || Ok(keys.to_rank_keys(sides));
             return Ok((Some(epoch), compute_keys(key_count, merge_sides).await?));
         }
-        let publication = self.metadata.find_publication(subject);
+        let publication = self.metadata.find_publication(metadata_id);
         if publication.is_some_and(|publication| publication.version > version) {
             return Err(Stale::Epoch { index_position: self.index_position }.into());
         }

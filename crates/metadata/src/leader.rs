@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::refresh::Method;
 use crate::requests::MetadataRequest;
-use crate::{Content, Metadata, Publication, RefreshProgram, Subject, SubjectId, Version};
+use crate::{Content, Metadata, MetadataId, MetadataKey, Publication, RefreshProgram, Version};
 
 /// The leader answers at least this often, so that a caller notices a new leader.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,14 +34,14 @@ const MIN_FOLD_LIMIT_BYTES: usize = 120_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct RefreshRequest {
-    pub subject: Subject,
+    pub metadata_key: MetadataKey,
     /// The result must be newer than this version.
     pub stale: Option<Version>,
-    pub urgency: Urgency,
+    pub priority: RefreshPriority,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Urgency {
+pub enum RefreshPriority {
     /// A statement waits for the result.
     Awaited,
     /// A first build uses only the capacity that queries leave. The refresh is skipped while a home is
@@ -52,13 +52,13 @@ pub enum Urgency {
 type RefreshOutcome = watch::Receiver<Option<Result<Version>>>;
 
 pub(crate) struct RunningRefreshes {
-    outcomes: Mutex<BTreeMap<SubjectId, RefreshOutcome>>,
+    outcomes: Mutex<BTreeMap<MetadataId, RefreshOutcome>>,
     statistics_slots: Semaphore,
 }
 
 impl RunningRefreshes {
-    pub async fn wait_until_idle(&self, subject: SubjectId) {
-        let find_outcome = || self.outcomes.lock().get(&subject).cloned();
+    pub async fn wait_until_idle(&self, metadata_id: MetadataId) {
+        let find_outcome = || self.outcomes.lock().get(&metadata_id).cloned();
         while let Some(mut outcome) = find_outcome()
             && outcome.wait_for(Option::is_some).await.is_ok()
         {}
@@ -101,22 +101,25 @@ impl Metadata {
     }
 }
 
-/// Makes this node's version of `subject` newer than `stale`, or any version if that is `None`.
+/// Makes this node's version of `metadata_key` newer than `stale`, or any version if that is `None`.
 /// Fails with 57P03 if the leader is lost.
 pub async fn obtain_publication(
     metadata: &Arc<Metadata>,
-    subject: &Subject,
+    metadata_key: &MetadataKey,
     stale: Option<Version>,
-    urgency: Urgency,
+    priority: RefreshPriority,
 ) -> Result<()> {
     let node = &metadata.node;
-    let get_version = || metadata.get_version(subject);
+    let get_version = || metadata.get_version(metadata_key);
     metadata.persistence.wait_until_restored().await;
     if get_version().is_none() {
-        adopt_publication(metadata, subject, None).await;
+        adopt_publication(metadata, metadata_key, None).await;
     }
-    let request =
-        MetadataRequest::Refresh(RefreshRequest { subject: subject.clone(), stale, urgency });
+    let request = MetadataRequest::Refresh(RefreshRequest {
+        metadata_key: metadata_key.clone(),
+        stale,
+        priority,
+    });
     let is_missing = || get_version().is_none_or(|version| Some(version) == stale);
     let timeout = POLL_INTERVAL + node.store.get_max_lease();
     let poll_leader = || async {
@@ -128,12 +131,12 @@ pub async fn obtain_publication(
             Ok(_) = link_states.wait_for(|state| !state.get_reachable_nodes().contains(leader)) => None,
         };
         // The job itself brings the publication, unless this node took no part in it.
-        let fetch = MetadataRequest::FetchPublication(subject.compute_id());
+        let fetch = MetadataRequest::FetchPublication(metadata_key.compute_id());
         if reply.transpose()?.is_some()
             && let Some(publication) = node.mesh.send_request(leader, &fetch, timeout).await?
             && is_missing()
         {
-            metadata.store_publication(subject, publication, None);
+            metadata.store_publication(metadata_key, publication, None);
         }
         Ok::<_, Error>(())
     };
@@ -151,20 +154,20 @@ pub async fn obtain_publication(
     Ok(())
 }
 
-/// Takes a neighbour's version of `subject` if it is newer than `stale` and than this node's. A node
+/// Takes a neighbour's version of `metadata_key` if it is newer than `stale` and than this node's. A node
 /// misses versions while it is down or cut off.
 async fn adopt_publication(
     metadata: &Metadata,
-    subject: &Subject,
+    metadata_key: &MetadataKey,
     stale: Option<Version>,
 ) -> Option<Publication> {
     let publication: Publication = metadata
         .node
         .mesh
-        .fetch_from_neighbours(MetadataRequest::FetchPublication(subject.compute_id()))
+        .fetch_from_neighbours(MetadataRequest::FetchPublication(metadata_key.compute_id()))
         .await?;
-    (Some(publication.version) > stale.max(metadata.get_version(subject))).then(|| {
-        metadata.store_publication(subject, publication.clone(), None);
+    (Some(publication.version) > stale.max(metadata.get_version(metadata_key))).then(|| {
+        metadata.store_publication(metadata_key, publication.clone(), None);
         publication
     })
 }
@@ -174,16 +177,16 @@ pub async fn refresh_as_leader(
     metadata: &Arc<Metadata>,
     request: RefreshRequest,
 ) -> Option<Result<Version>> {
-    let current = metadata.get_publication(&request.subject);
+    let current = metadata.get_publication(&request.metadata_key);
     if let Some(current) = current.filter(|current| Some(current.version) > request.stale) {
         return Some(Ok(current.version));
     }
-    let id = request.subject.compute_id();
+    let id = request.metadata_key.compute_id();
     let start_refresh = || {
         let (sender, receiver) = watch::channel(None);
         let leader = metadata.clone();
         metadata.node.spawn_task(async move {
-            let result = catch_panic(refresh_subject(&leader, &request)).await.flatten();
+            let result = catch_panic(refresh_metadata(&leader, &request)).await.flatten();
             leader.refreshes.outcomes.lock().remove(&id);
             sender.send_replace(Some(result.map(|publication| publication.version)));
         });
@@ -195,25 +198,25 @@ pub async fn refresh_as_leader(
     finished.ok()?.ok()?.clone()
 }
 
-async fn refresh_subject(
+async fn refresh_metadata(
     metadata: &Arc<Metadata>,
     request: &RefreshRequest,
 ) -> Result<Publication> {
-    let (subject, stale) = (&request.subject, request.stale);
-    if let Some(publication) = adopt_publication(metadata, subject, stale).await {
+    let (metadata_key, stale) = (&request.metadata_key, request.stale);
+    if let Some(publication) = adopt_publication(metadata, metadata_key, stale).await {
         return Ok(publication);
     }
     let generation = stale.map_or(0, |stale| stale.generation + 1);
     // The requester's epoch can come from the small side of a partition.
-    let mut next_base = metadata.get_version(subject).filter(|&own| Some(own) != stale);
+    let mut next_base = metadata.get_version(metadata_key).filter(|&own| Some(own) != stale);
     let mut base = stale;
     let node = &metadata.node;
-    let is_index = matches!(subject, Subject::Index(_));
+    let is_index = matches!(metadata_key, MetadataKey::Index(_));
     let _slot =
         if is_index { None } else { Some(metadata.refreshes.statistics_slots.acquire().await) };
     // Queries depend on an index that exists. Their plans without it could starve its new build.
-    let priority = match request.urgency {
-        Urgency::Background if is_index && stale.is_none() => {
+    let priority = match request.priority {
+        RefreshPriority::Background if is_index && stale.is_none() => {
             node.job_ids.get_background_priority()
         }
         _ => node.job_ids.get_refresh_priority(),
@@ -223,7 +226,7 @@ async fn refresh_subject(
         let version = Version { generation, tag: node.draw_random().to_le_bytes() };
         let task = base.map_or(Task::Compute, |base| Task::Fold { base });
         let result = run_refresh_job(metadata, request, version, task, &mut retrier).await;
-        let failure = match result.map(|()| metadata.get_publication(subject)) {
+        let failure = match result.map(|()| metadata.get_publication(metadata_key)) {
             Ok(Some(publication)) => return Ok(publication),
             Ok(None) => Failure::DISCONNECTED,
             Err(failure) => failure,
@@ -231,9 +234,9 @@ async fn refresh_subject(
         match retrier.prepare_retry(failure).await {
             Ok(Some(Stale::PendingKeys { .. })) => base = next_base.take(),
             Ok(_) => {}
-            Err(error) if stale.is_none() && is_oversize(subject, &error) => {
+            Err(error) if stale.is_none() && is_oversize(metadata_key, &error) => {
                 let publication = Publication { version, content: Content::OversizeIndex };
-                metadata.store_publication(subject, publication.clone(), None);
+                metadata.store_publication(metadata_key, publication.clone(), None);
                 return Ok(publication);
             }
             Err(error) => return Err(error),
@@ -242,8 +245,8 @@ async fn refresh_subject(
 }
 
 /// A timeout may be due to load, so it rules out only a domain: queries can still build pairs.
-fn is_oversize(subject: &Subject, error: &Error) -> bool {
-    let Subject::Index(definition) = subject else { return false };
+fn is_oversize(metadata_key: &MetadataKey, error: &Error) -> bool {
+    let MetadataKey::Index(definition) = metadata_key else { return false };
     error.state == SqlState::OUT_OF_MEMORY
         || (error.state == SqlState::LIMIT_EXCEEDED && definition.is_domain())
 }
@@ -251,13 +254,16 @@ fn is_oversize(subject: &Subject, error: &Error) -> bool {
 /// Fills this node's empty directory of the epoch `version`, in one attempt.
 pub(crate) async fn run_directory_job(
     metadata: &Arc<Metadata>,
-    subject: &Subject,
+    metadata_key: &MetadataKey,
     version: Version,
     chunk_count: usize,
 ) -> JobResult<()> {
     let (node, task) = (&metadata.node, Task::FillDirectory { chunk_count });
-    let request =
-        RefreshRequest { subject: subject.clone(), stale: None, urgency: Urgency::Background };
+    let request = RefreshRequest {
+        metadata_key: metadata_key.clone(),
+        stale: None,
+        priority: RefreshPriority::Background,
+    };
     let priority = node.job_ids.get_background_priority();
     let mut retrier = Retrier::new(node.clone(), priority, RETRY_LIMITS, ());
     run_refresh_job(metadata, &request, version, task, &mut retrier).await
@@ -272,18 +278,19 @@ async fn run_refresh_job(
     retrier: &mut Retrier,
 ) -> JobResult<()> {
     let node = &metadata.node;
-    let (subject, catalog) = (&request.subject, node.catalog.get_snapshot());
-    let tables = subject.list_tables();
-    let homes = list_homes(&catalog, subject)?;
+    let (metadata_key, catalog) = (&request.metadata_key, node.catalog.get_snapshot());
+    let tables = metadata_key.list_tables();
+    let homes = list_homes(&catalog, metadata_key)?;
     let (hosts, unavailable_homes) = retrier.choose_hosts(&catalog, &homes, &tables).await;
-    if request.urgency == Urgency::Background && !unavailable_homes.is_empty() {
+    if request.priority == RefreshPriority::Background && !unavailable_homes.is_empty() {
         let message = format!("{} homes are unavailable for a refresh", unavailable_homes.len());
         return Err(Error::new(SqlState::UNAVAILABLE, message).into());
     }
     let link_state = node.choose_link_state(&catalog);
     let graph =
         node.mesh_views.get_view(&catalog, &link_state, &hosts).build_loaded_graph(&link_state);
-    let needs_extra_trees = matches!(task, Task::Compute) && matches!(subject, Subject::Index(_));
+    let needs_extra_trees =
+        matches!(task, Task::Compute) && matches!(metadata_key, MetadataKey::Index(_));
     let extra_roots =
         if needs_extra_trees { choose_extra_roots(&graph, node.id) } else { Vec::new() };
     let build_tree = |root| graph.build_shallow_tree(root, graph.get_nodes(), node.draw_random());
@@ -293,8 +300,8 @@ async fn run_refresh_job(
     let method = match task {
         Task::FillDirectory { chunk_count } => Method::FillDirectory { chunk_count },
         Task::Fold { base } => {
-            let summary = metadata.find_summary(subject).unwrap_or_default();
-            let directory = metadata.directories.find_directory(subject.compute_id(), base);
+            let summary = metadata.find_summary(metadata_key).unwrap_or_default();
+            let directory = metadata.directories.find_directory(metadata_key.compute_id(), base);
             // After a build, the directory would have to be filled again.
             let fill_bytes = directory.as_ref().map_or(0, |_| summary.encoded_bytes);
             let build_bytes = (summary.count_keys() / BUILT_KEYS_PER_BYTE + fill_bytes) as usize;
@@ -315,8 +322,8 @@ async fn run_refresh_job(
                 * graph.get_eccentricity(node.id, graph.get_nodes()) as u64,
         },
     };
-    let id = subject.compute_id().0;
-    let program = RefreshProgram { subject: subject.clone(), version, method };
+    let id = metadata_key.compute_id().0;
+    let program = RefreshProgram { metadata_key: metadata_key.clone(), version, method };
     let job = Job {
         catalog: &catalog,
         trees: trees.iter().collect(),
@@ -337,7 +344,8 @@ async fn run_refresh_job(
     };
     let start_time = Instant::now();
     let result = retrier.run_job(job).await.map(drop);
-    let size = metadata.find_summary(subject).map(|index| (index.entry_count, index.encoded_bytes));
+    let size =
+        metadata.find_summary(metadata_key).map(|index| (index.entry_count, index.encoded_bytes));
     tracing::debug!(?tables, ?task, ?size, duration = ?start_time.elapsed(), ?result, "a refresh ended");
     result
 }
@@ -353,8 +361,8 @@ fn choose_extra_roots(graph: &Graph, leader: NodeId) -> Vec<NodeId> {
     nodes
 }
 
-fn list_homes(catalog: &CatalogSnapshot, subject: &Subject) -> Result<NodeSet> {
-    subject.list_tables().into_iter().try_fold(NodeSet::new(), |homes, table| {
+fn list_homes(catalog: &CatalogSnapshot, metadata_key: &MetadataKey) -> Result<NodeSet> {
+    metadata_key.list_tables().into_iter().try_fold(NodeSet::new(), |homes, table| {
         let schema = catalog.get_table_by_id(table).ok_or_else(|| {
             Error::new(
                 SqlState::UNAVAILABLE,

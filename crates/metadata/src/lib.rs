@@ -1,6 +1,6 @@
 //! Derived data about the whole cluster: table statistics and holder indexes.
 //!
-//! A refresh job computes a new version of one subject and publishes it on every reachable node.
+//! A refresh job computes a new version of one metadata key and publishes it on every reachable node.
 //! Each node saves its latest versions. A node that lacks one asks its neighbours and then the
 //! leader, which costs time only.
 
@@ -46,26 +46,26 @@ use self::files::MetadataFiles;
 pub use self::index_choice::NamedIndex;
 pub use self::index_definition::IndexDefinition;
 pub use self::index_use::{HolderView, IndexUse};
+pub use self::leader::{RefreshPriority, obtain_publication};
 use self::leader::{RefreshRequest, refresh_as_leader};
-pub use self::leader::{Urgency, obtain_publication};
 use self::monitor::{monitor_changes, suggest_refresh};
 use self::persistence::{Persistence, persist_metadata};
-pub use self::preparation::prepare_all_subjects;
+pub use self::preparation::prepare_all_metadata;
 pub use self::refresh::RefreshProgram;
 pub use self::statistics::{FilledSlices, SetupPolicy, StatisticsView};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Subject {
+pub enum MetadataKey {
     Table(TableId),
     Index(IndexDefinition),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SubjectId([u8; 16]);
+pub struct MetadataId([u8; 16]);
 
-impl Subject {
-    pub fn compute_id(&self) -> SubjectId {
-        SubjectId(xxh3_128(&encode_message(self)).to_le_bytes())
+impl MetadataKey {
+    pub fn compute_id(&self) -> MetadataId {
+        MetadataId(xxh3_128(&encode_message(self)).to_le_bytes())
     }
 
     /// Returns distinct tables.
@@ -109,7 +109,7 @@ struct DescribedRows {
 
 #[derive(Clone)]
 struct Entry {
-    subject: Arc<Subject>,
+    metadata_key: Arc<MetadataKey>,
     publication: Publication,
     /// `None` for an index, and if this node took no part in the refresh.
     own_rows: Option<DescribedRows>,
@@ -134,9 +134,13 @@ impl Entry {
         self.was_used && self.last_use_time.elapsed() < USE_PERIOD
     }
 
-    fn new(subject: Subject, publication: Publication, own_rows: Option<DescribedRows>) -> Self {
+    fn new(
+        metadata_key: MetadataKey,
+        publication: Publication,
+        own_rows: Option<DescribedRows>,
+    ) -> Self {
         Self {
-            subject: Arc::new(subject),
+            metadata_key: Arc::new(metadata_key),
             publication,
             own_rows,
             last_use_time: Instant::now(),
@@ -152,7 +156,7 @@ impl Entry {
 
 pub struct Metadata {
     node: Arc<JobNode>,
-    entries: Mutex<BTreeMap<SubjectId, Entry>>,
+    entries: Mutex<BTreeMap<MetadataId, Entry>>,
     /// Changes with each stored publication.
     publications: watch::Sender<()>,
     epochs: Arc<EpochStore>,
@@ -195,27 +199,27 @@ impl Metadata {
         metadata
     }
 
-    pub fn get_publication(&self, subject: &Subject) -> Option<Publication> {
-        self.find_publication(subject.compute_id())
+    pub fn get_publication(&self, metadata_key: &MetadataKey) -> Option<Publication> {
+        self.find_publication(metadata_key.compute_id())
     }
 
-    pub fn get_version(&self, subject: &Subject) -> Option<Version> {
-        self.get_publication(subject).map(|publication| publication.version)
+    pub fn get_version(&self, metadata_key: &MetadataKey) -> Option<Version> {
+        self.get_publication(metadata_key).map(|publication| publication.version)
     }
 
     pub fn get_table(&self, table: TableId) -> Option<Arc<TableStatistics>> {
-        match self.get_publication(&Subject::Table(table))?.content {
+        match self.get_publication(&MetadataKey::Table(table))?.content {
             Content::Table(statistics) => Some(statistics),
             Content::Index(_) | Content::OversizeIndex => None,
         }
     }
 
-    fn find_summary(&self, subject: &Subject) -> Option<Arc<IndexSummary>> {
-        Some(self.entries.lock().get(&subject.compute_id())?.get_index()?.1.clone())
+    fn find_summary(&self, metadata_key: &MetadataKey) -> Option<Arc<IndexSummary>> {
+        Some(self.entries.lock().get(&metadata_key.compute_id())?.get_index()?.1.clone())
     }
 
-    pub fn find_publication(&self, subject: SubjectId) -> Option<Publication> {
-        self.entries.lock().get(&subject).map(|entry| entry.publication.clone())
+    pub fn find_publication(&self, metadata_id: MetadataId) -> Option<Publication> {
+        self.entries.lock().get(&metadata_id).map(|entry| entry.publication.clone())
     }
 
     /// Returns the memory of all holder indexes.
@@ -223,10 +227,16 @@ impl Metadata {
         self.epochs.memory.get_used_bytes()
     }
 
-    /// Keeps `subject` from being evicted.
-    fn record_use(&self, subject: SubjectId, index: &NamedIndex, tree: &Tree, is_patched: bool) {
+    /// Keeps `metadata_id` from being evicted.
+    fn record_use(
+        &self,
+        metadata_id: MetadataId,
+        index: &NamedIndex,
+        tree: &Tree,
+        is_patched: bool,
+    ) {
         let sides = index.sides;
-        if let Some(entry) = self.entries.lock().get_mut(&subject) {
+        if let Some(entry) = self.entries.lock().get_mut(&metadata_id) {
             (entry.last_use_time, entry.was_used) = (Instant::now(), true);
             if index.search_hop_count == 1 {
                 entry.record_search(is_patched, tree);
@@ -236,19 +246,19 @@ impl Metadata {
         }
     }
 
-    fn record_shared_keys(&self, subject: SubjectId) {
+    fn record_shared_keys(&self, metadata_id: MetadataId) {
         let record_time = |entry: &mut Entry| entry.last_sharing_time = Some(Instant::now());
-        self.entries.lock().entry(subject).and_modify(record_time);
+        self.entries.lock().entry(metadata_id).and_modify(record_time);
     }
 
     fn store_publication(
         &self,
-        subject: &Subject,
+        metadata_key: &MetadataKey,
         publication: Publication,
         own_rows: Option<DescribedRows>,
     ) {
-        let id = subject.compute_id();
-        let mut entry = Entry::new(subject.clone(), publication, own_rows);
+        let id = metadata_key.compute_id();
+        let mut entry = Entry::new(metadata_key.clone(), publication, own_rows);
         let mut entries = self.entries.lock();
         if let Some(previous) = entries.get(&id) {
             (entry.last_use_time, entry.was_used) = (previous.last_use_time, previous.was_used);

@@ -12,7 +12,8 @@ use crate::catch_up::adopt_newer_publications;
 use crate::preparation::StatisticsRequester;
 use crate::requests::MetadataRequest;
 use crate::{
-    Content, Entry, IndexDefinition, Metadata, RefreshRequest, Subject, SubjectId, Urgency, Version,
+    Content, Entry, IndexDefinition, Metadata, MetadataId, MetadataKey, RefreshPriority,
+    RefreshRequest, Version,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -31,15 +32,15 @@ const MAX_INDEX_COUNT: usize = 256;
 /// The keys of a smaller replica are read within milliseconds of a failover.
 const MIN_SCANNED_REPLICA_ROW_COUNT: u64 = 200_000;
 
-/// Asks the leader for a new version of `subject` without waiting for it.
-pub fn suggest_refresh(metadata: &Metadata, subject: SubjectId) {
-    let request = match metadata.entries.lock().get_mut(&subject) {
+/// Asks the leader for a new version of `metadata_id` without waiting for it.
+pub fn suggest_refresh(metadata: &Metadata, metadata_id: MetadataId) {
+    let request = match metadata.entries.lock().get_mut(&metadata_id) {
         Some(entry) if entry.last_refresh_time.elapsed() >= MIN_REFRESH_INTERVAL => {
             entry.last_refresh_time = Instant::now();
             MetadataRequest::Refresh(RefreshRequest {
-                subject: (*entry.subject).clone(),
+                metadata_key: (*entry.metadata_key).clone(),
                 stale: Some(entry.publication.version),
-                urgency: Urgency::Background,
+                priority: RefreshPriority::Background,
             })
         }
         _ => return,
@@ -85,8 +86,8 @@ pub async fn monitor_changes(metadata: Arc<Metadata>) {
     }
 }
 
-/// Removes the subjects of dropped tables, and replaced or unused indexes. Returns the rest.
-fn evict_entries(metadata: &Metadata) -> Vec<(SubjectId, Entry)> {
+/// Removes the metadata keys of dropped tables, and replaced or unused indexes. Returns the rest.
+fn evict_entries(metadata: &Metadata) -> Vec<(MetadataId, Entry)> {
     let catalog = metadata.node.catalog.get_snapshot();
     let is_dropped =
         |table| table < catalog.next_table_id && catalog.get_table_by_id(table).is_none();
@@ -112,10 +113,10 @@ fn evict_entries(metadata: &Metadata) -> Vec<(SubjectId, Entry)> {
                 index_count > MAX_INDEX_COUNT || entry.last_use_time.elapsed() > retention
             }
         };
-        let is_evicted = is_expired || entry.subject.list_tables().into_iter().any(is_dropped);
+        let is_evicted = is_expired || entry.metadata_key.list_tables().into_iter().any(is_dropped);
         if is_evicted {
             entries.remove(id);
-            metadata.epochs.remove_subject(*id);
+            metadata.epochs.remove_metadata(*id);
             metadata.persistence.schedule_save(*id);
         }
         !is_evicted
@@ -123,11 +124,11 @@ fn evict_entries(metadata: &Metadata) -> Vec<(SubjectId, Entry)> {
     retained
 }
 
-async fn is_stale(metadata: &Metadata, id: SubjectId, entry: &Entry) -> Result<bool> {
+async fn is_stale(metadata: &Metadata, id: MetadataId, entry: &Entry) -> Result<bool> {
     let node = &metadata.node;
-    let pin = node.store.pin(node.id, &entry.subject.list_tables(), None).await?;
-    match (&*entry.subject, &entry.publication.content) {
-        (Subject::Table(table), Content::Table(statistics)) => {
+    let pin = node.store.pin(node.id, &entry.metadata_key.list_tables(), None).await?;
+    match (&*entry.metadata_key, &entry.publication.content) {
+        (MetadataKey::Table(table), Content::Table(statistics)) => {
             let snapshot = &pin.snapshots[table];
             let may_have_lost_bound = match entry.own_rows {
                 Some(rows) => {
@@ -148,7 +149,7 @@ async fn is_stale(metadata: &Metadata, id: SubjectId, entry: &Entry) -> Result<b
                 statistics.row_count / statistics.fragment_row_counts.len().max(1) as u64;
             Ok(row_count.abs_diff(described_count) > described_count.max(mean_count.min(512)) / 2)
         }
-        (Subject::Index(definition), Content::Index(_)) => {
+        (MetadataKey::Index(definition), Content::Index(_)) => {
             scan_index(metadata, id, definition, entry.publication.version).await
         }
         _ => Ok(false),
@@ -158,7 +159,7 @@ async fn is_stale(metadata: &Metadata, id: SubjectId, entry: &Entry) -> Result<b
 /// Reads the keys of new rows, so that no query has to. Returns whether this node's have changed.
 async fn scan_index(
     metadata: &Metadata,
-    id: SubjectId,
+    id: MetadataId,
     definition: &IndexDefinition,
     version: Version,
 ) -> Result<bool> {

@@ -12,9 +12,9 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
 use crate::domains::{describe_table, find_domains};
-use crate::leader::{Urgency, obtain_publication};
+use crate::leader::{RefreshPriority, obtain_publication};
 use crate::requests::MetadataRequest;
-use crate::{IndexDefinition, Metadata, RefreshRequest, Subject};
+use crate::{IndexDefinition, Metadata, MetadataKey, RefreshRequest};
 
 /// Indexes are prepared once no table has changed much for this long, or for `MAX_DELAY` if tables
 /// keep changing.
@@ -27,18 +27,24 @@ const CONCURRENT_TABLE_COUNT: usize = 8;
 const CONCURRENT_INDEX_COUNT: usize = 4;
 
 /// Refreshes every table's statistics, and builds the missing indexes of domains and declarations.
-pub async fn prepare_all_subjects(metadata: &Arc<Metadata>) -> Result<()> {
+pub async fn prepare_all_metadata(metadata: &Arc<Metadata>) -> Result<()> {
     metadata.persistence.wait_until_restored().await;
     let catalog = metadata.node.catalog.get_snapshot();
-    let subjects = Vec::from_iter(catalog.tables.values().map(|schema| Subject::Table(schema.id)));
-    let refresh_table = |subject: Subject| async move {
-        obtain_publication(metadata, &subject, metadata.get_version(&subject), Urgency::Awaited)
-            .await
+    let metadata_keys =
+        Vec::from_iter(catalog.tables.values().map(|schema| MetadataKey::Table(schema.id)));
+    let refresh_table = |metadata_key: MetadataKey| async move {
+        obtain_publication(
+            metadata,
+            &metadata_key,
+            metadata.get_version(&metadata_key),
+            RefreshPriority::Awaited,
+        )
+        .await
     };
-    let subjects = futures::stream::iter(subjects).map(Ok);
-    subjects.try_for_each_concurrent(CONCURRENT_TABLE_COUNT, refresh_table).await?;
+    let metadata_keys = futures::stream::iter(metadata_keys).map(Ok);
+    metadata_keys.try_for_each_concurrent(CONCURRENT_TABLE_COUNT, refresh_table).await?;
     // A query can do without any index, and the leader tries again.
-    if let Err(error) = prepare_indexes(metadata, Urgency::Awaited).await {
+    if let Err(error) = prepare_indexes(metadata, RefreshPriority::Awaited).await {
         tracing::warn!(%error, "ANALYZE could not build every holder index");
     }
     Ok(())
@@ -67,7 +73,7 @@ pub(crate) async fn maintain_indexes(metadata: Arc<Metadata>) {
             current_time = Instant::now();
         } else if is_quiet || current_time.elapsed() > MAX_DELAY {
             let start_time = Instant::now();
-            match prepare_indexes(&metadata, Urgency::Background).await {
+            match prepare_indexes(&metadata, RefreshPriority::Background).await {
                 Ok(()) => prepared_tables = tables,
                 Err(error) => tracing::debug!(%error, "cannot prepare the holder indexes"),
             }
@@ -78,10 +84,10 @@ pub(crate) async fn maintain_indexes(metadata: Arc<Metadata>) {
 }
 
 /// Builds the domains, and then the declared keys that they do not cover. Each group starts with its smallest.
-async fn prepare_indexes(metadata: &Arc<Metadata>, urgency: Urgency) -> Result<()> {
+async fn prepare_indexes(metadata: &Arc<Metadata>, priority: RefreshPriority) -> Result<()> {
     let catalog = metadata.node.catalog.get_snapshot();
     let build_index = |definition| async move {
-        obtain_publication(metadata, &Subject::Index(definition), None, urgency).await
+        obtain_publication(metadata, &MetadataKey::Index(definition), None, priority).await
     };
     let build_indexes = |definitions: Vec<IndexDefinition>| {
         futures::stream::iter(definitions)
@@ -150,8 +156,12 @@ impl StatisticsRequester {
                 .get(&schema.id)
                 .is_some_and(|count| count.abs_diff(row_count) <= row_count / 8)
             {
-                let subject = Subject::Table(schema.id);
-                let request = RefreshRequest { subject, stale: None, urgency: Urgency::Background };
+                let metadata_key = MetadataKey::Table(schema.id);
+                let request = RefreshRequest {
+                    metadata_key,
+                    stale: None,
+                    priority: RefreshPriority::Background,
+                };
                 node.mesh.notify(metadata.find_leader(), &MetadataRequest::Refresh(request));
             }
         }

@@ -21,9 +21,9 @@ pub(crate) async fn scan_rank_keys(
     version: Version,
 ) -> Result<Option<(Arc<Epoch>, Arc<LoadedKeys>)>> {
     metadata.persistence.wait_until_restored().await;
-    let subject = definition.compute_id();
+    let metadata_id = definition.compute_id();
     let scan_keys = || async move {
-        let Some(epoch) = metadata.epochs.find_epoch(subject, rank.id(), version) else {
+        let Some(epoch) = metadata.epochs.find_epoch(metadata_id, rank.id(), version) else {
             return Ok(None);
         };
         let keeps_scan = rank.is_snapshot_committed;
@@ -33,7 +33,7 @@ pub(crate) async fn scan_rank_keys(
     if let Some(keys) = scan_keys().await? {
         return Ok(Some(keys));
     }
-    fetch_copy(metadata, rank, subject, version).await?;
+    fetch_copy(metadata, rank, metadata_id, version).await?;
     scan_keys().await
 }
 

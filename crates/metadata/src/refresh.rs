@@ -1,4 +1,4 @@
-//! The program that computes and publishes a new version of a subject.
+//! The program that computes and publishes a new version of a metadata key.
 
 use std::sync::Arc;
 
@@ -19,14 +19,14 @@ use crate::epoch::{ChargedHolders, Epoch, LoadedKeys};
 use crate::epoch_copy::start_copy;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
 use crate::registration::start_registration;
-use crate::{Content, DescribedRows, IndexDefinition, Metadata, Publication, Subject, Version};
+use crate::{Content, DescribedRows, IndexDefinition, Metadata, MetadataKey, Publication, Version};
 
 /// Every node decodes each folded key, and has it in memory.
 const MAX_FOLDED_KEY_COUNT: usize = 2_000_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct RefreshProgram {
-    pub subject: Subject,
+    pub metadata_key: MetadataKey,
     pub version: Version,
     pub method: Method,
 }
@@ -49,9 +49,9 @@ impl RefreshProgram {
         rank: &Rank,
         communicator: &Communicator,
     ) -> JobResult<()> {
-        let (content, own_rows) = match &self.subject {
-            Subject::Table(table) => gather_statistics(rank, communicator, *table).await?,
-            Subject::Index(definition) => {
+        let (content, own_rows) = match &self.metadata_key {
+            MetadataKey::Table(table) => gather_statistics(rank, communicator, *table).await?,
+            MetadataKey::Index(definition) => {
                 if let Method::FillDirectory { chunk_count } = self.method {
                     self.send_known_keys(metadata, rank, communicator, definition, chunk_count)
                         .await?;
@@ -63,7 +63,7 @@ impl RefreshProgram {
         };
         if rank.id() == rank.node.id {
             let publication = Publication { version: self.version, content };
-            metadata.store_publication(&self.subject, publication, own_rows);
+            metadata.store_publication(&self.metadata_key, publication, own_rows);
         }
         rank.deliver_answer(Default::default(), communicator.get_logical_time());
         Ok(())
@@ -89,7 +89,7 @@ impl RefreshProgram {
 
     /// Derives the directory of the new epoch from that of `base`, if this node has it.
     async fn extend_directory(&self, metadata: &Metadata, base: Version, entries: HolderMap) {
-        let (id, memory) = (self.subject.compute_id(), metadata.epochs.memory.clone());
+        let (id, memory) = (self.metadata_key.compute_id(), metadata.epochs.memory.clone());
         let Some(directory) = metadata.directories.find_directory(id, base) else { return };
         match run_compute(move || directory.with_changes(&entries, &memory)).await {
             Ok(directory) => metadata.directories.insert_directory(id, self.version, directory),
@@ -169,14 +169,14 @@ impl RefreshProgram {
         })
         .await?;
         if holds_fragment(rank, definition, Sides::ALL) {
-            let subject = definition.compute_id();
-            metadata.epochs.insert_epoch(subject, rank.id(), epoch.clone());
+            let metadata_id = definition.compute_id();
+            metadata.epochs.insert_epoch(metadata_id, rank.id(), epoch.clone());
             if let Method::Fold { directory_state: DirectoryState::Complete { .. }, .. } =
                 self.method
                 && rank.id() == rank.node.id
             {
                 let base = base.as_deref().map(|base| (base, folded_call_count));
-                start_registration(metadata, subject, epoch.clone(), base, tree.root);
+                start_registration(metadata, metadata_id, epoch.clone(), base, tree.root);
             }
             start_copy(metadata, rank, definition.clone(), epoch, base.map(|base| base.version));
         }

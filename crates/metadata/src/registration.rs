@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::epoch::Epoch;
 use crate::requests::MetadataRequest;
-use crate::{Metadata, Subject, SubjectId, Version};
+use crate::{Metadata, MetadataId, MetadataKey, Version};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A query may reach another holder before it was told, and this rank up to about this much later.
@@ -50,7 +50,7 @@ struct Session {
 /// Has a `KeySet` of `rank` on its way to the registry, and a `HolderMap` on that to another holder.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RegistrationMessage {
-    subject: SubjectId,
+    metadata_id: MetadataId,
     version: Version,
     rank: NodeId,
     keys: EncodedKeys,
@@ -94,7 +94,7 @@ impl RegistrationState {
 /// `base` has the previous epoch, and the number of its calls that the refresh has folded.
 pub(crate) fn start_registration(
     metadata: &Arc<Metadata>,
-    subject: SubjectId,
+    metadata_id: MetadataId,
     epoch: Arc<Epoch>,
     base: Option<(&Epoch, usize)>,
     registry_node: NodeId,
@@ -123,7 +123,7 @@ pub(crate) fn start_registration(
         session.inherited_calls = (!keys.is_empty()).then_some((calls, keys));
     }
     *epoch.registration.session.lock() = Some(session);
-    let registrant = Registrant { metadata: metadata.clone(), subject, epoch };
+    let registrant = Registrant { metadata: metadata.clone(), metadata_id, epoch };
     metadata.node.spawn_task(registrant.send_keys());
 }
 
@@ -147,9 +147,9 @@ impl Metadata {
                         == Some(false)
             });
             for epoch in epochs {
-                let registrant = Registrant { metadata: self.clone(), subject: id, epoch };
-                let subject = entry.subject.clone();
-                self.node.spawn_task(registrant.register_rows(subject, table, rows.clone()));
+                let registrant = Registrant { metadata: self.clone(), metadata_id: id, epoch };
+                let metadata_key = entry.metadata_key.clone();
+                self.node.spawn_task(registrant.register_rows(metadata_key, table, rows.clone()));
             }
         }
     }
@@ -158,19 +158,21 @@ impl Metadata {
 /// This node's part of one epoch.
 struct Registrant {
     metadata: Arc<Metadata>,
-    subject: SubjectId,
+    metadata_id: MetadataId,
     epoch: Arc<Epoch>,
 }
 
 impl Registrant {
-    async fn register_rows(self, subject: Arc<Subject>, table: TableId, rows: Batch) {
+    async fn register_rows(self, metadata_key: Arc<MetadataKey>, table: TableId, rows: Batch) {
         let (mut context, row_count) =
             (self.metadata.open_local_copy(self.metadata.node.id, &[]), rows.row_count);
         let parts = vec![Part { first_row_id: 0, rows: PartRows::Memory(rows), deleted: None }];
         context.tables.insert(table, Arc::new(TableSnapshot { parts }));
-        let read_keys = move || match &*subject {
-            Subject::Index(definition) => definition.read_sides(&context, Sides::ALL, usize::MAX),
-            Subject::Table(_) => unreachable!("a table has no epochs"),
+        let read_keys = move || match &*metadata_key {
+            MetadataKey::Index(definition) => {
+                definition.read_sides(&context, Sides::ALL, usize::MAX)
+            }
+            MetadataKey::Table(_) => unreachable!("a table has no epochs"),
         };
         if let Ok(keys) = compute_keys(row_count, read_keys).await {
             self.register_keys(keys.without_null()).await;
@@ -265,7 +267,7 @@ impl Registrant {
 
     fn create_message(&self, key_count: usize, keys: &impl Serialize) -> RegistrationMessage {
         RegistrationMessage {
-            subject: self.subject,
+            metadata_id: self.metadata_id,
             version: self.epoch.version,
             rank: self.metadata.node.id,
             keys: EncodedKeys::new(key_count, keys),
@@ -279,16 +281,16 @@ pub(crate) async fn record_keys(
     message: RegistrationMessage,
     earlier_calls: Option<EarlierCalls>,
 ) -> Result<HolderMap> {
-    let RegistrationMessage { subject, version, rank, keys } = message;
-    let find_directory = || metadata.directories.find_directory(subject, version);
+    let RegistrationMessage { metadata_id, version, rank, keys } = message;
+    let find_directory = || metadata.directories.find_directory(metadata_id, version);
     if find_directory().is_none() {
         // A rank may install an epoch before the root has extended the directory.
-        metadata.refreshes.wait_until_idle(subject).await;
+        metadata.refreshes.wait_until_idle(metadata_id).await;
     }
     let directory = find_directory().ok_or_else(create_missing_error)?;
     let memory = metadata.epochs.memory.clone();
     let find_keys = |EarlierCalls { version, calls }| {
-        metadata.directories.find_directory(subject, version)?.find_call_keys(rank, calls)
+        metadata.directories.find_directory(metadata_id, version)?.find_call_keys(rank, calls)
     };
     let earlier_keys = earlier_calls
         .map_or(Some(KeySet::default()), find_keys)
@@ -304,7 +306,7 @@ pub(crate) async fn record_keys(
 pub(crate) fn record_holders(metadata: &Metadata, message: RegistrationMessage) -> Result<()> {
     let entries: HolderMap = message.keys.decode_value()?;
     let add_entries = |session: &mut Session| session.registrations.add_entries(&entries);
-    let epoch = metadata.epochs.find_epoch(message.subject, metadata.node.id, message.version);
+    let epoch = metadata.epochs.find_epoch(message.metadata_id, metadata.node.id, message.version);
     epoch
         .and_then(|epoch| epoch.registration.update_session(add_entries))
         .ok_or_else(create_missing_error)

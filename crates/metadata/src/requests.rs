@@ -15,7 +15,7 @@ use crate::epoch_copy::{
     CopyPiece, CopyRequest, DigestRequest, digest_local_keys, serve_copy, store_piece,
 };
 use crate::registration::{EarlierCalls, RegistrationMessage, record_holders, record_keys};
-use crate::{Metadata, RefreshRequest, SubjectId, Version, refresh_as_leader};
+use crate::{Metadata, MetadataId, RefreshRequest, Version, refresh_as_leader};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum MetadataRequest {
@@ -29,9 +29,9 @@ pub(crate) enum MetadataRequest {
     /// The reply is `Option<(CopyName, EncodedKeys)>`.
     FetchEpochCopy(CopyRequest),
     /// The reply is `Option<Publication>`: the receiver's version, which may be stale.
-    FetchPublication(SubjectId),
-    /// Has the sender's versions. The reply is `Vec<(Subject, Publication)>`.
-    FetchNewerPublications(BTreeMap<SubjectId, Version>),
+    FetchPublication(MetadataId),
+    /// Has the sender's versions. The reply is `Vec<(MetadataKey, Publication)>`.
+    FetchNewerPublications(BTreeMap<MetadataId, Version>),
     /// The reply is `Result<Overlaps>`.
     MeasureOverlaps(Vec<KeyColumn>),
     /// Sent to the leader. The reply is `Result<HolderMap>`.
@@ -81,8 +81,8 @@ pub(crate) async fn handle_request(metadata: Arc<Metadata>, request: MetadataReq
             encode_message(&record_keys(&metadata, message, earlier_calls).await)
         }
         MetadataRequest::AddHolders(message) => encode_message(&record_holders(&metadata, message)),
-        MetadataRequest::FetchPublication(subject) => {
-            encode_message(&metadata.find_publication(subject))
+        MetadataRequest::FetchPublication(metadata_id) => {
+            encode_message(&metadata.find_publication(metadata_id))
         }
     }
 }

@@ -8,7 +8,7 @@ use cutwise_types::TableId;
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use crate::{Entry, IndexDefinition, Metadata, Subject, SubjectId};
+use crate::{Entry, IndexDefinition, Metadata, MetadataId, MetadataKey};
 
 const SLICE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
@@ -36,7 +36,7 @@ pub enum SetupPolicy {
     /// This many queries share the cost.
     Shared { query_count: u32 },
     /// A missing or stale index is priced like one that is too large.
-    NoBuilds { stale: Option<SubjectId> },
+    NoBuilds { stale: Option<MetadataId> },
 }
 
 pub struct StatisticsView {
@@ -69,14 +69,16 @@ impl Statistics for StatisticsView {
     fn get_holders(&self, source: &KeySource, target: &KeySource) -> Option<HolderStatistics> {
         let required = IndexDefinition::for_pair(source, target);
         let entry = self.metadata.find_index(&required).filter(|entry| match self.setup_policy {
-            SetupPolicy::NoBuilds { stale: Some(stale) } => entry.subject.compute_id() != stale,
+            SetupPolicy::NoBuilds { stale: Some(stale) } => {
+                entry.metadata_key.compute_id() != stale
+            }
             _ => true,
         });
         if let Some((definition, summary)) = entry.as_ref().and_then(Entry::get_index) {
             let sides = (definition.find_side(source)?, definition.find_side(target)?);
             return Some(summary.get_statistics(sides.0, sides.1));
         }
-        let is_oversize = self.metadata.get_publication(&Subject::Index(required)).is_some();
+        let is_oversize = self.metadata.get_publication(&MetadataKey::Index(required)).is_some();
         (is_oversize || matches!(self.setup_policy, SetupPolicy::NoBuilds { .. })).then_some(
             HolderStatistics {
                 key_count: 1,

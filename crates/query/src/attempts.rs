@@ -12,7 +12,7 @@ use cutwise_job::{
     CostClass, Failure, Fault, Job, JobNode, JobResult, MeshView, Program, ProgramKind,
     ReplicaHosts, Retrier, RetryLimits, Stale,
 };
-use cutwise_metadata::{Metadata, NamedIndex, Subject, Version};
+use cutwise_metadata::{Metadata, MetadataKey, NamedIndex, Version};
 use cutwise_planner::PlannedQuery;
 use cutwise_runtime::decode_message;
 use cutwise_topology::{Route, Tree};
@@ -89,13 +89,17 @@ pub(crate) enum Mode {
 }
 
 /// Adds a step unless `future` is ready at once.
-async fn record_wait<T>(steps: &Mutex<Steps>, subject: &str, future: impl Future<Output = T>) -> T {
+async fn record_wait<T>(
+    steps: &Mutex<Steps>,
+    description: &str,
+    future: impl Future<Output = T>,
+) -> T {
     let (start_time, mut future) = (Instant::now(), pin!(future));
     if let Some(output) = future.as_mut().now_or_never() {
         return output;
     }
     let output = future.await;
-    steps.lock().push((start_time.elapsed(), format!("Wait for {subject}")));
+    steps.lock().push((start_time.elapsed(), format!("Wait for {description}")));
     output
 }
 
@@ -219,13 +223,13 @@ impl<'a> QueryRun<'a> {
     async fn run_attempt(&mut self, mode: Mode, stale: Option<Stale>) -> JobResult<QueryOutput> {
         let mut stale_index = None;
         if let Some(stale) = stale {
-            let (subject, version) = self.find_stale_subject(stale)?;
-            match subject {
-                Subject::Table(_) => {
-                    let refresh = self.refresh_subject(&subject, version, mode);
+            let (metadata_key, version) = self.find_stale_metadata(stale)?;
+            match metadata_key {
+                MetadataKey::Table(_) => {
+                    let refresh = self.refresh_metadata(&metadata_key, version, mode);
                     record_wait(&self.steps, "statistics", refresh).await?
                 }
-                Subject::Index(_) => stale_index = Some((subject, version)),
+                MetadataKey::Index(_) => stale_index = Some((metadata_key, version)),
             }
         }
         let catalog = self.node.catalog.get_snapshot();
@@ -426,17 +430,19 @@ impl<'a> QueryRun<'a> {
         statistics.map_or(u64::MAX, |statistics| 4 * statistics.row_count + 5_000)
     }
 
-    /// Returns the subject that `stale` refers to, and the version that the next must follow.
-    fn find_stale_subject(&self, stale: Stale) -> Result<(Subject, Option<Version>)> {
+    /// Returns the metadata key that `stale` refers to, and the version that the next must follow.
+    fn find_stale_metadata(&self, stale: Stale) -> Result<(MetadataKey, Option<Version>)> {
         let found = match stale {
             Stale::Statistics(table) => {
-                let subject = Subject::Table(table);
-                let version = self.metadata.get_version(&subject);
-                Some((subject, version))
+                let metadata_key = MetadataKey::Table(table);
+                let version = self.metadata.get_version(&metadata_key);
+                Some((metadata_key, version))
             }
             Stale::Epoch { index_position } | Stale::PendingKeys { index_position } => {
                 let index = self.named_indexes.get(index_position);
-                index.map(|index| (Subject::Index(index.definition.clone()), Some(index.version)))
+                index.map(|index| {
+                    (MetadataKey::Index(index.definition.clone()), Some(index.version))
+                })
             }
             Stale::Catalog(_) | Stale::Dictionary => None,
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cutwise_execution::RankExecutor;
 use cutwise_inference::InferenceCache;
 use cutwise_job::JobNode;
-use cutwise_metadata::prepare_all_subjects;
+use cutwise_metadata::prepare_all_metadata;
 use cutwise_types::{Batch, Error, Result, TableId};
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
@@ -77,7 +77,7 @@ impl Executor {
 
     /// Gathers every table's statistics and builds the missing holder indexes, for the whole cluster.
     pub async fn prepare_metadata(&self) -> Result<()> {
-        prepare_all_subjects(&self.state.ranks.metadata).await
+        prepare_all_metadata(&self.state.ranks.metadata).await
     }
 
     /// Tells the holder indexes, in the background, of `rows` that this node inserts into `table`.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_job::{Failure, JobResult, MeshView, ReplicaHosts};
-use cutwise_metadata::{NamedIndex, Subject, Urgency, Version, obtain_publication};
+use cutwise_metadata::{MetadataKey, NamedIndex, RefreshPriority, Version, obtain_publication};
 use cutwise_planner::PlannedQuery;
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 use futures::future::join_all;
@@ -29,12 +29,13 @@ impl QueryRun<'_> {
         catalog: Arc<CatalogSnapshot>,
         hosts: ReplicaHosts,
         mode: Mode,
-        mut stale_index: Option<(Subject, Option<Version>)>,
+        mut stale_index: Option<(MetadataKey, Option<Version>)>,
     ) -> JobResult<PlannedAttempt> {
         if self.needs_statistics() {
-            let tables: Vec<Subject> = self.tables.iter().copied().map(Subject::Table).collect();
+            let tables: Vec<MetadataKey> =
+                self.tables.iter().copied().map(MetadataKey::Table).collect();
             let start_time = Instant::now();
-            if self.request_missing_subjects(&tables, mode).await? {
+            if self.request_missing_metadata(&tables, mode).await? {
                 self.record_step(start_time, "Wait for statistics".to_owned());
             }
         }
@@ -58,13 +59,13 @@ impl QueryRun<'_> {
             let missing_indexes =
                 self.metadata.name_indexes(&planned.plan.root).err().unwrap_or_default();
             let (stale_index, start_time) = (stale_index.take(), Instant::now());
-            let stale = stale_index.as_ref().map(|(subject, _)| subject.compute_id());
+            let stale = stale_index.as_ref().map(|(metadata_key, _)| metadata_key.compute_id());
             let obtain_indexes = async {
                 match &stale_index {
-                    Some((subject, version)) => {
-                        self.refresh_subject(subject, *version, mode).await.map(|()| true)
+                    Some((metadata_key, version)) => {
+                        self.refresh_metadata(metadata_key, *version, mode).await.map(|()| true)
                     }
-                    None => self.request_missing_subjects(&missing_indexes, mode).await,
+                    None => self.request_missing_metadata(&missing_indexes, mode).await,
                 }
             };
             tokio::select! {
@@ -93,24 +94,35 @@ impl QueryRun<'_> {
         !self.homes.is_subset(&NodeSet::single(self.node.id))
     }
 
-    /// Waits for a version of `subject` that is newer than `stale`.
-    pub(crate) async fn refresh_subject(
+    /// Waits for a version of `metadata_key` that is newer than `stale`.
+    pub(crate) async fn refresh_metadata(
         &self,
-        subject: &Subject,
+        metadata_key: &MetadataKey,
         stale: Option<Version>,
         mode: Mode,
     ) -> JobResult<()> {
-        let urgency =
-            if matches!(mode, Mode::Setup { .. }) { Urgency::Background } else { Urgency::Awaited };
-        obtain_publication(self.metadata, subject, stale, urgency).await.map_err(classify_error)
+        let priority = if matches!(mode, Mode::Setup { .. }) {
+            RefreshPriority::Background
+        } else {
+            RefreshPriority::Awaited
+        };
+        obtain_publication(self.metadata, metadata_key, stale, priority)
+            .await
+            .map_err(classify_error)
     }
 
-    /// Returns whether any of `subjects` was missing.
-    async fn request_missing_subjects(&self, subjects: &[Subject], mode: Mode) -> JobResult<bool> {
-        let missing_subjects =
-            subjects.iter().filter(|subject| self.metadata.get_publication(subject).is_none());
-        let requests: Vec<_> =
-            missing_subjects.map(|subject| self.refresh_subject(subject, None, mode)).collect();
+    /// Returns whether any of `metadata_keys` was missing.
+    async fn request_missing_metadata(
+        &self,
+        metadata_keys: &[MetadataKey],
+        mode: Mode,
+    ) -> JobResult<bool> {
+        let missing_keys = metadata_keys
+            .iter()
+            .filter(|metadata_key| self.metadata.get_publication(metadata_key).is_none());
+        let requests: Vec<_> = missing_keys
+            .map(|metadata_key| self.refresh_metadata(metadata_key, None, mode))
+            .collect();
         let request_count = requests.len();
         join_all(requests).await.into_iter().collect::<JobResult<()>>()?;
         Ok(request_count > 0)

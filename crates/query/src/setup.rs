@@ -12,7 +12,7 @@ use std::time::Duration;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_execution::compute_shape;
 use cutwise_job::MeshView;
-use cutwise_metadata::{SetupPolicy, SubjectId};
+use cutwise_metadata::{MetadataId, SetupPolicy};
 use cutwise_planner::{PlannedQuery, PlannerOptions};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -105,7 +105,7 @@ impl QueryRun<'_> {
         &self,
         catalog: &Arc<CatalogSnapshot>,
         view: &MeshView,
-        stale: Option<SubjectId>,
+        stale: Option<MetadataId>,
     ) -> PlannedQuery {
         let start_time = Instant::now();
         if !is_eager(&self.request.options.planner)

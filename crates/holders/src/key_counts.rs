@@ -47,7 +47,7 @@ pub(crate) struct Decision {
 
 /// The remaining keys of a set of ranks.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Census {
+pub(crate) struct KeyCounts {
     largest_rank: NodeId,
     largest: Counts,
     others: Counts,
@@ -69,7 +69,7 @@ impl Counts {
     }
 }
 
-impl Census {
+impl KeyCounts {
     pub fn new(rank: NodeId, keys: &KeySet) -> Self {
         // Two consecutive codes are in different ranges until the shift passes their highest
         // differing bit.
