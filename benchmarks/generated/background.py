@@ -30,14 +30,19 @@ def has_exceeded_rate(
     )
 
 
-def wait_until_idle(cluster: Cluster, idle_seconds: float, start_time: float) -> str:
-    """Waits until a sample of the links, and the nodes on this machine, have been idle for `idle_seconds`."""
+def wait_until_idle(
+    cluster: Cluster,
+    idle_seconds: float,
+    start_time: float,
+    timeout_seconds: float = IDLE_TIMEOUT_SECONDS,
+) -> str:
+    """Waits until a sample of the links, and all nodes, have been idle for `idle_seconds`."""
     names = list(cluster.nodes)[:: max(1, len(cluster.nodes) // POLLED_NODE_COUNT)]
     poll_time = active_time = time.monotonic()
     sent_bytes, cpu_seconds = cluster.read_link_bytes(names), cluster.read_cpu_seconds()
     while poll_time - active_time < idle_seconds:
-        if poll_time - start_time > IDLE_TIMEOUT_SECONDS:
-            return f"Background work had not ended after {IDLE_TIMEOUT_SECONDS} s"
+        if poll_time - start_time > timeout_seconds:
+            return f"Background work had not ended after {timeout_seconds} s"
         time.sleep(POLL_INTERVAL_SECONDS)
         previous_time, previous_bytes, previous_cpu = poll_time, sent_bytes, cpu_seconds
         poll_time = time.monotonic()

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
-from urllib.request import Request, urlopen
+from urllib.request import ProxyHandler, Request, build_opener, urlopen
 
 import psycopg
 import pyarrow.parquet as pq
@@ -26,7 +26,15 @@ LARGE_NODE_FRACTION = 1 / 30
 TIMEOUT_REFERENCE_FACTOR = 3
 STARTUP_TIMEOUT_SECONDS = 600
 CONNECTING_THREAD_COUNT = 16
+STATUS_TIMEOUT_SECONDS = 3
+CONNECT_TIMEOUT_SECONDS = 10
+DIRECT_OPENER = build_opener(ProxyHandler({}))
 LINK_BYTES_PATTERN = r'cutwise_link_sent_bytes_total\{peer="(.*)"\} (\S+)'
+
+
+def download_file(url: str, timeout_seconds: float) -> bytes:
+    with DIRECT_OPENER.open(url, timeout=timeout_seconds) as response:
+        return bytes(response.read())
 
 
 class Cluster:
@@ -48,7 +56,9 @@ class Cluster:
             dsn = make_conninfo(
                 dsn, sslmode="verify-full", sslrootcert=str(self.ca_path)
             )
-        connection = psycopg.connect(dsn, autocommit=True)
+        connection = psycopg.connect(
+            dsn, autocommit=True, connect_timeout=CONNECT_TIMEOUT_SECONDS
+        )
         seconds = self.timeout_seconds + TIMEOUT_REFERENCE_FACTOR * query.get(
             "reference_seconds", 0
         )
@@ -116,9 +126,40 @@ class Cluster:
             for peer, value in re.findall(LINK_BYTES_PATTERN, self.fetch_metrics(name))
         }
 
+    def has_local_nodes(self) -> bool:
+        return any("pid" in node for node in self.nodes.values())
+
+    def list_machine_urls(self) -> list[str]:
+        return sorted(
+            {
+                node["machine_url"]
+                for node in self.nodes.values()
+                if "machine_url" in node
+            }
+        )
+
+    def fetch_machine_statuses(self) -> dict[str, Record]:
+        """Returns the status of each other machine that answers, by its URL."""
+
+        def fetch_status(url: str) -> Record | None:
+            with contextlib.suppress(OSError):
+                return dict(
+                    json.loads(download_file(f"{url}/status", STATUS_TIMEOUT_SECONDS))
+                )
+            return None
+
+        urls = [] if self.has_local_nodes() else self.list_machine_urls()
+        with ThreadPoolExecutor(CONNECTING_THREAD_COUNT) as threads:
+            statuses = zip(urls, threads.map(fetch_status, urls), strict=True)
+            return {url: status for url, status in statuses if status}
+
     def read_cpu_seconds(self) -> dict[str, float]:
-        """Leaves out a node that has exited, or that has no pid because it is on another machine."""
-        seconds = {}
+        """Leaves out a node that has exited, or whose machine does not answer."""
+        seconds = {
+            name: value
+            for status in self.fetch_machine_statuses().values()
+            for name, value in status["cpu_seconds"].items()
+        }
         for name, node in self.nodes.items():
             with contextlib.suppress(OSError, KeyError):
                 # The clock that clock_getcpuclockid(3) returns on Linux.

@@ -3,7 +3,8 @@
 
     configure    once: writes the topology with addresses, the credentials and cluster.json
     list-homes   prints the nodes whose data one machine needs
-    seed         on each machine: writes the data directories of its nodes that have none
+    seed         on each machine: writes the data directories of its nodes that have none;
+                 for a full-size bundle, generates their rows and the machine's part of the oracle
     serve        does the same, and then runs the nodes until SIGTERM
 
 docs/benchmarks.md has the procedure.
@@ -11,17 +12,22 @@ docs/benchmarks.md has the procedure.
 
 import argparse
 import contextlib
+import functools
 import itertools
 import json
 import os
 import shutil
 import signal
 import subprocess
+import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import Cluster
+from full_size.grid import is_full_size
+from full_size.preparation import Machine, count_stored_rows, prepare_machine
+from machine_data import EXPORT_DIRECTORY, serve_machine_data
 from mesh import Mesh
 from reference import Record
 
@@ -34,6 +40,21 @@ def write_manifest(path: Path, nodes: list[Record]) -> None:
     path.write_text(json.dumps({"nodes": nodes}))
 
 
+def is_loopback(host: str) -> bool:
+    return host.startswith("127.")
+
+
+def list_stored_homes(binary: Path, bundle: Path, names: list[str]) -> list[list[str]]:
+    """Returns, for each of `names`, the nodes whose fragments it stores."""
+    read_output = functools.partial(subprocess.check_output, text=True)
+    commands = [
+        [binary, "seed", "--bundle", bundle, "--id", name, "--list-homes"]
+        for name in names
+    ]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        return [output.split() for output in threads.map(read_output, commands)]
+
+
 def configure_cluster(
     binary: Path, bundle: Path, config: Path, hosts: list[str], base_port: int
 ) -> None:
@@ -41,13 +62,22 @@ def configure_cluster(
     topology = json.loads((bundle / "topology.json").read_text())
     mesh = Mesh(bundle / "topology.json")
     parts = mesh.partition_nodes(mesh.list_spectral_orders()[0], len(hosts))
-    nodes = []
+    stored_homes = list_stored_homes(binary, bundle, mesh.names)
+    if is_full_size(bundle):
+        parts = mesh.balance_parts(parts, count_stored_rows(bundle, stored_homes))
+    nodes: list[Record] = []
     for host, indexes in zip(hosts, parts, strict=True):
         for number, index in enumerate(indexes):
             port = base_port + PORTS_PER_NODE * number
             topology["nodes"][index]["address"] = f"{host}:{port + 1}"
             nodes.append(
-                {"id": topology["nodes"][index]["id"], "host": host, "port": port}
+                {
+                    "id": mesh.names[index],
+                    "host": host,
+                    "port": port,
+                    "homes": stored_homes[index],
+                    "machine_url": f"http://{host}:{base_port + PORTS_PER_NODE * len(indexes)}",
+                }
             )
     config.mkdir(parents=True, exist_ok=True)
     (config / "topology.json").write_text(json.dumps(topology))
@@ -60,54 +90,78 @@ def configure_cluster(
         node["dsn"] = (
             f"postgresql://operator:{password}@{node['host']}:{node['port']}/cutwise"
         )
-        scheme = "http" if node["host"] == LOOPBACK else "https"
+        scheme = "http" if is_loopback(node["host"]) else "https"
         node["metrics_url"] = f"{scheme}://{node['host']}:{node['port'] + 2}/metrics"
     write_manifest(config / "cluster.json", sorted(nodes, key=lambda node: node["id"]))
 
 
+def read_nodes(config: Path) -> list[Record]:
+    return list(json.loads((config / "cluster.json").read_text())["nodes"])
+
+
 def list_host_nodes(config: Path, host: str) -> list[Record]:
-    nodes = json.loads((config / "cluster.json").read_text())["nodes"]
-    return [node for node in nodes if node["host"] == host]
-
-
-def list_homes(binary: Path, config: Path, host: str) -> set[str]:
-    return {
-        home
-        for node in list_host_nodes(config, host)
-        for home in subprocess.check_output(
-            [binary, "seed", "--bundle", config, "--id", node["id"], "--list-homes"],
-            text=True,
-        ).split()
-    }
+    return [node for node in read_nodes(config) if node["host"] == host]
 
 
 def seed_nodes(
-    binary: Path, bundle: Path, config: Path, host: str, data_directory: Path
+    binary: Path,
+    bundle: Path,
+    config: Path,
+    host: str,
+    data_directory: Path,
+    scratch_directory: Path | None = None,
 ) -> list[Record]:
     """Returns the nodes of `host` with their data_dir. Skips a node whose data_dir exists."""
     nodes = [
         node | {"data_dir": str(data_directory.resolve() / node["id"])}
         for node in list_host_nodes(config, host)
     ]
-    (config / "data").unlink(missing_ok=True)
-    (config / "data").symlink_to((bundle / "data").resolve())
-    commands = [
-        [
-            binary,
-            "seed",
-            "--bundle",
-            config,
-            "--id",
-            node["id"],
-            "--data-dir",
-            node["data_dir"],
-        ]
-        for node in nodes
-        if not Path(node["data_dir"]).exists()
-    ]
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
-        list(threads.map(subprocess.check_output, commands))
+    unseeded = [node for node in nodes if not Path(node["data_dir"]).exists()]
+    seed_node = functools.partial(run_seed_command, binary, config)
+    if is_full_size(bundle):
+        hosts = sorted({node["host"] for node in read_nodes(config)})
+        machine = Machine(
+            hosts.index(host),
+            len(hosts),
+            data_directory / EXPORT_DIRECTORY,
+            scratch_directory or data_directory,
+        )
+        prepare_machine(bundle, machine, unseeded, seed_node)
+    else:
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+            list(threads.map(seed_node, unseeded, itertools.repeat(bundle / "data")))
     return nodes
+
+
+def run_seed_command(
+    binary: Path, config: Path, node: Record, fragment_directory: Path
+) -> None:
+    """`fragment_directory` has a directory for each home. The node's data_dir appears atomically."""
+    incomplete_directory = Path(node["data_dir"] + ".incomplete")
+    shutil.rmtree(incomplete_directory, ignore_errors=True)
+    with tempfile.TemporaryDirectory() as name:
+        bundle = Path(name)
+        (bundle / "data").mkdir()
+        for file_name in ("topology.json", "schema.sql"):
+            shutil.copy(config / file_name, bundle)
+        for home in node["homes"]:
+            if (fragment_directory / home).exists():
+                (bundle / "data" / home).symlink_to(
+                    (fragment_directory / home).resolve()
+                )
+        subprocess.check_output(
+            [
+                binary,
+                "seed",
+                "--bundle",
+                bundle,
+                "--id",
+                node["id"],
+                "--data-dir",
+                incomplete_directory,
+            ]
+        )
+    incomplete_directory.rename(node["data_dir"])
 
 
 @contextlib.contextmanager
@@ -122,7 +176,7 @@ def start_nodes(
     """Yields the path of a cluster.json with the nodes of `host` and their process ids."""
     (data_directory / "cluster-logs").mkdir(parents=True, exist_ok=True)
     nodes = seed_nodes(binary, bundle, config, host, data_directory)
-    interface = LOOPBACK if host == LOOPBACK else "0.0.0.0"
+    interface = host if is_loopback(host) else "0.0.0.0"
     processes = []
     try:
         for node, core in zip(nodes, itertools.cycle(sorted(os.sched_getaffinity(0)))):
@@ -146,7 +200,8 @@ def start_nodes(
                 )
             node["pid"] = processes[-1].pid
         write_manifest(data_directory / "cluster.json", nodes)
-        yield data_directory / "cluster.json"
+        with serve_machine_data(data_directory, interface, nodes[0]["machine_url"]):
+            yield data_directory / "cluster.json"
     finally:
         (data_directory / "cluster.json").unlink(missing_ok=True)
         for process in processes:
@@ -156,12 +211,18 @@ def start_nodes(
 
 
 def start_local_nodes(
-    binary: Path, bundle: Path, data_directory: Path, base_port: int
+    binary: Path,
+    bundle: Path,
+    data_directory: Path,
+    base_port: int,
+    binds_all_nodes: bool = False,
 ) -> contextlib.AbstractContextManager[Path]:
     config = data_directory / "config"
     if not (config / "cluster.json").exists():
         configure_cluster(binary, bundle, config, [LOOPBACK], base_port)
-    return start_nodes(binary, bundle, config, LOOPBACK, data_directory)
+    return start_nodes(
+        binary, bundle, config, LOOPBACK, data_directory, binds_all_nodes
+    )
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -186,6 +247,11 @@ def parse_arguments() -> argparse.Namespace:
     configure.add_argument("--base-port", type=int, default=10000)
     for command in (seed, serve):
         command.add_argument("--data-dir", type=Path, required=True)
+    seed.add_argument(
+        "--scratch-dir",
+        type=Path,
+        help="holds a full-size bundle's generated files until they are seeded; --data-dir if None",
+    )
     binding = serve.add_mutually_exclusive_group()
     binding.add_argument(
         "--no-bind", action="store_true", help="let large nodes use every core"
@@ -208,9 +274,17 @@ def main() -> None:
             f"{config / 'cluster.json'} has no node on host {arguments.host}"
         )
     elif arguments.command == "list-homes":
-        print(*sorted(list_homes(binary, config, arguments.host)), sep="\n")
+        nodes = list_host_nodes(config, arguments.host)
+        print(*sorted({home for node in nodes for home in node["homes"]}), sep="\n")
     elif arguments.command == "seed":
-        seed_nodes(binary, arguments.bundle, config, arguments.host, arguments.data_dir)
+        seed_nodes(
+            binary,
+            arguments.bundle,
+            config,
+            arguments.host,
+            arguments.data_dir,
+            arguments.scratch_dir,
+        )
     else:
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         with (
@@ -224,7 +298,11 @@ def main() -> None:
                 arguments.bind_all,
             ) as manifest_path,
         ):
-            if not (arguments.no_bind or arguments.bind_all):
+            if not (
+                arguments.no_bind
+                or arguments.bind_all
+                or is_full_size(arguments.bundle)
+            ):
                 Cluster(manifest_path, []).bind_large_nodes(arguments.bundle)
             signal.pause()
 

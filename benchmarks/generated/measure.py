@@ -6,11 +6,16 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import Any
 
 import psycopg
-from answers import are_rows_equal
+from answers import encode_rows, is_expected_answer
 from cluster import Cluster
+from psycopg.rows import dict_row
 from reference import Record
+
+MAX_WRONG_ROW_COUNT = 100
+TRACE_FUNCTIONS = ("summary", "phases", "path", "steps")
 
 
 @dataclass
@@ -28,6 +33,10 @@ class Measurement:
     # The latency of the shape's later run or, in the phase "forms", of its fastest form.
     comparison_seconds: float = math.nan
     plan: str = ""
+    # The first rows of a wrong answer.
+    wrong_rows: list[list[Any]] | None = None
+    # The rows of each of TRACE_FUNCTIONS.
+    trace: dict[str, list[Record]] | None = None
 
     def get_latency(self) -> float:
         """A refusal, a timeout or a wrong answer is an infinite wait."""
@@ -54,8 +63,11 @@ def check_result(
 ) -> Measurement:
     if isinstance(result, psycopg.Error):
         return Measurement(query, f"{result.sqlstate}: {result}", seconds)
-    is_exact = are_rows_equal(result.fetchall(), query["expected"], query["ordered"])
-    return Measurement(query, "exact" if is_exact else "WRONG", seconds)
+    rows = result.fetchall() if result.description else []
+    if is_expected_answer(query, rows):
+        return Measurement(query, "exact", seconds)
+    wrong_rows = encode_rows(rows[:MAX_WRONG_ROW_COUNT])
+    return Measurement(query, "WRONG", seconds, wrong_rows=wrong_rows)
 
 
 def fetch_plan(connection: psycopg.Connection, command: str, query: Record) -> str:
@@ -72,23 +84,52 @@ def find_number(pattern: str, text: str) -> float:
     return float(match[1]) if match else math.nan
 
 
-def measure_alone(cluster: Cluster, query: Record) -> Measurement:
+def fetch_trace(
+    connection: psycopg.Connection, query_id: int
+) -> dict[str, list[Record]] | None:
+    """Returns None if the node has discarded the trace, or if its release records none."""
+    cursor = connection.cursor(row_factory=dict_row)
+    try:
+        return {
+            name: cursor.execute(
+                f"SELECT * FROM cutwise.trace_{name}({query_id})"
+            ).fetchall()
+            for name in TRACE_FUNCTIONS
+        }
+    except psycopg.Error:
+        return None
+
+
+def add_log_entry(
+    connection: psycopg.Connection, measurement: Measurement
+) -> int | None:
+    """Reads the rounds and attempts of the latest query of `connection`, and returns its id."""
+    sql = "SELECT id, rounds, attempt_count FROM cutwise.queries WHERE NOT is_running AND pid = pg_backend_pid() ORDER BY started_at DESC LIMIT 1"
+    with contextlib.suppress(psycopg.Error):
+        if row := connection.execute(sql).fetchone():
+            query_id, measurement.rounds, measurement.attempt_count = row
+            return int(query_id)
+    return None
+
+
+def measure_alone(
+    cluster: Cluster, query: Record, reads_trace: bool = False
+) -> Measurement:
     with cluster.open_session(query) as connection:
         start_cpu = cluster.read_cpu_seconds()
         result = submit_query(connection, query, time.monotonic())
         usage = [
             (seconds - start_cpu[node], node)
             for node, seconds in cluster.read_cpu_seconds().items()
+            if node in start_cpu
         ]
         measurement = check_result(query, *result)
         measurement.cpu_seconds, measurement.busiest_node = max(
             usage, default=(math.nan, "")
         )
-        if measurement.outcome == "exact":
-            history = "SELECT rounds, attempt_count FROM cutwise.queries WHERE NOT is_running AND query NOT LIKE 'INSERT%' ORDER BY started_at DESC LIMIT 1"
-            measurement.rounds, measurement.attempt_count = connection.execute(
-                history
-            ).fetchone() or (math.nan, 0)
+        query_id = add_log_entry(connection, measurement)
+        if reads_trace and query_id is not None:
+            measurement.trace = fetch_trace(connection, query_id)
     return measurement
 
 

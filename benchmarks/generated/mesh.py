@@ -15,6 +15,7 @@ Booleans: TypeAlias = NDArray[np.bool_]
 Cut = tuple[Booleans, float]
 
 BALANCED_CUT_COUNT = 2
+MAX_IMBALANCE = 1.1
 
 
 class Mesh:
@@ -76,6 +77,32 @@ class Mesh:
         ) + self.partition_nodes(
             [node for node in nodes if node in right], part_count - left_count
         )
+
+    def balance_parts(
+        self, parts: list[list[int]], weights: Integers
+    ) -> list[list[int]]:
+        """Swaps nodes until no part weighs over MAX_IMBALANCE times the mean, cutting few further links."""
+        owners = np.zeros(self.node_count, np.int64)
+        for index, part in enumerate(parts):
+            owners[part] = index
+        while (
+            totals := np.bincount(owners, weights)
+        ).max() > MAX_IMBALANCE * totals.mean():
+            heaviest = totals.argmax()
+            nodes = np.flatnonzero(owners == heaviest)
+            transfers = weights[nodes, None] - weights
+            gains = np.minimum(transfers, totals[heaviest] - totals[owners] - transfers)
+            if gains.max() <= 0:
+                break
+            link_counts = (self.capacities > 0) @ np.eye(len(parts))[owners]
+            changes = (
+                link_counts - link_counts[np.arange(self.node_count), owners, None]
+            )
+            cut_counts = -changes[nodes][:, owners] - changes[:, heaviest]
+            scores = gains / (1 + np.maximum(0, cut_counts))
+            row, other = divmod(int(scores.argmax()), self.node_count)
+            owners[[nodes[row], other]] = owners[other], heaviest
+        return [np.flatnonzero(owners == index).tolist() for index in range(len(parts))]
 
     def find_balanced_cuts(self) -> list[Cut]:
         """Returns the sparsest cut in each spectral order."""

@@ -31,12 +31,16 @@ COMPARISONS = {
 }
 
 
+def get_percentile(values: list[float], fraction: float) -> float:
+    """By nearest rank."""
+    return sorted(values)[math.ceil(fraction * len(values)) - 1]
+
+
 def format_distribution(values: Iterable[float]) -> str:
-    """Percentiles are by nearest rank."""
     ordered = sorted(values)
     fractions = {"median": 0.5, "p90": 0.9, "p99": 0.99, "max": 1} if ordered else {}
     parts = [
-        f"{name} {ordered[math.ceil(fraction * len(ordered)) - 1]:.2f}"
+        f"{name} {get_percentile(ordered, fraction):.2f}"
         for name, fraction in fractions.items()
     ]
     return ", ".join([*parts, f"n = {len(ordered)}"])

@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import multiprocessing
 import os
 import signal
 import string
@@ -18,7 +19,7 @@ from dataclasses import replace
 from pathlib import Path
 from random import Random
 
-from background import BackgroundWriter, wait_until_idle
+from background import IDLE_TIMEOUT_SECONDS, BackgroundWriter, wait_until_idle
 from bundle import (
     MAX_REFERENCE_SECONDS,
     BundleOptions,
@@ -27,6 +28,9 @@ from bundle import (
     write_definitions,
 )
 from cluster import Cluster
+from full_size.expected import write_queries
+from full_size.grid import is_full_size
+from full_size.scenarios import SCENARIO_NAMES, ScenarioRunner
 from machines import start_local_nodes
 from measure import (
     Measurement,
@@ -85,16 +89,28 @@ def parse_arguments() -> argparse.Namespace:
         help="write the bundle up to this part, print its path and exit",
     )
     add("--bundle", type=Path, help="run this bundle instead of drawing one")
+    add = parser.add_argument_group("full-size bundle, from full_grid.py").add_argument
+    add("--scenario", nargs="+", choices=SCENARIO_NAMES, default=["first", "calm"])
+    add(
+        "--duration", type=float, default=120, help="seconds of each scenario but first"
+    )
+    add("--traces", type=int, default=8, help="of each scenario's slowest queries")
     add = parser.add_argument_group("cluster").add_argument
     add("--binary", type=Path, default="target/release/cutwise", help="any release")
     add("--base-port", type=int, default=21000, help="each node takes four ports")
     add("--data-dir", type=Path, help="keeps the loaded data between runs")
     add("--cluster", type=Path, help="the cluster.json of a running cluster")
     add("--no-bind", action="store_true", help="let large nodes use every core")
+    add("--bind-all", action="store_true", help="start every node on one core")
     add("--set", action="append", default=[], help="a session's NAME=VALUE")
     add = parser.add_argument_group("measurement").add_argument
     add("--phases", nargs="+", choices=PHASE_TITLES, default=list(PHASE_TITLES))
-    add("--only", nargs="+", metavar="ID", help="run only these queries")
+    add(
+        "--only",
+        nargs="+",
+        metavar="ID",
+        help="run only these queries, or full-size shapes or classes",
+    )
     add(
         "--max-reference",
         type=float,
@@ -112,6 +128,12 @@ def parse_arguments() -> argparse.Namespace:
         type=int,
         default=40,
         help="seconds without background work that precede the first query",
+    )
+    add(
+        "--idle-timeout",
+        type=int,
+        default=IDLE_TIMEOUT_SECONDS,
+        help="the longest wait for --idle",
     )
     add(
         "--write-rate",
@@ -241,6 +263,35 @@ def explain_queries(
         print(f"\n{format_details(item)}")
 
 
+def wait_for_cluster(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    ready_time = cluster.wait_until_ready()
+    if arguments.idle:
+        print(
+            wait_until_idle(
+                cluster, arguments.idle, ready_time, arguments.idle_timeout
+            ),
+            flush=True,
+        )
+
+
+def run_full_size(
+    cluster: Cluster, bundle: Path, arguments: argparse.Namespace
+) -> bool:
+    """Returns whether every scenario was without a miss."""
+    # The expected answers are merged while the nodes do their background work.
+    merger = multiprocessing.Process(
+        target=write_queries, args=(bundle, cluster.list_machine_urls()), daemon=True
+    )
+    merger.start()
+    wait_for_cluster(cluster, arguments)
+    merger.join()
+    if merger.exitcode:
+        return False
+    runner = ScenarioRunner(cluster, bundle, arguments)
+    outcomes = [runner.run_scenario(name) for name in arguments.scenario]
+    return all(outcomes)
+
+
 def main() -> None:
     arguments = parse_arguments()
     # Unwinding stops the cluster.
@@ -255,15 +306,19 @@ def main() -> None:
         )
         manifest_path = arguments.cluster or stack.enter_context(
             start_local_nodes(
-                arguments.binary, bundle, data_directory, arguments.base_port
+                arguments.binary,
+                bundle,
+                data_directory,
+                arguments.base_port,
+                arguments.bind_all,
             )
         )
         cluster = Cluster(manifest_path, arguments.set, arguments.timeout)
-        if not arguments.no_bind and cluster.read_cpu_seconds():
+        if is_full_size(bundle):
+            sys.exit(not run_full_size(cluster, bundle, arguments))
+        if cluster.has_local_nodes() and not (arguments.no_bind or arguments.bind_all):
             cluster.bind_large_nodes(bundle)
-        ready_time = cluster.wait_until_ready()
-        if arguments.idle:
-            print(wait_until_idle(cluster, arguments.idle, ready_time), flush=True)
+        wait_for_cluster(cluster, arguments)
         measurements, writer = run_phases(cluster, bundle, arguments)
         explain_queries(cluster, measurements, arguments)
     if arguments.output:

@@ -1,0 +1,1 @@
+"""The full-size workload. README.md in this directory specifies it."""

@@ -1,0 +1,160 @@
+"""Submits statements on a schedule from several processes, and appends each outcome to a file."""
+
+import contextlib
+import json
+import multiprocessing
+import signal
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+import psycopg
+from cluster import Cluster
+from measure import Measurement, add_log_entry, check_result, submit_query
+from reference import Record
+
+# Statements in the order of their offset_seconds.
+Schedule = Callable[[], Iterable[Record]]
+
+MAX_THREAD_COUNT = 4096
+# A statement takes its connection this long before its scheduled instant.
+CONNECTION_LEAD_SECONDS = 0.5
+OMITTED_FIELDS = ("expected", "expected_digest", "ordered", "tolerance")
+FREQUENT_CLASSES = ("write", "panel")
+
+
+def append_measurement(path: Path, measurement: Measurement) -> None:
+    """One write in append mode, so that processes can share `path`."""
+    omitted = set(OMITTED_FIELDS)
+    if (
+        measurement.query["class"] in FREQUENT_CLASSES
+        and measurement.outcome != "WRONG"
+    ):
+        omitted.add("sql")
+    query = {
+        name: value for name, value in measurement.query.items() if name not in omitted
+    }
+    default = Measurement({}, "", -1)
+    record = {
+        name: value
+        for name, value in vars(replace(measurement, query=query)).items()
+        if value is not getattr(default, name)
+    }
+    with path.open("ab", buffering=0) as file:
+        file.write(json.dumps(record, default=str).encode() + b"\n")
+
+
+def read_measurements(path: Path) -> list[Measurement]:
+    """Ignores an incomplete last line."""
+    lines = path.read_text().split("\n")[:-1] if path.exists() else []
+    return [Measurement(**json.loads(line)) for line in lines]
+
+
+class Client:
+    """Gives every statement a connection of its own, so that none waits for an earlier one."""
+
+    def __init__(self, cluster: Cluster, output_path: Path, start_time: float) -> None:
+        self.cluster, self.output_path, self.start_time = (
+            cluster,
+            output_path,
+            start_time,
+        )
+        self.idle_connections: dict[str, list[psycopg.Connection]] = defaultdict(list)
+        self.deferred_checks: list[Callable[[], None]] = []
+
+    def acquire_connection(self, node: str) -> psycopg.Connection:
+        with contextlib.suppress(IndexError):
+            return self.idle_connections[node].pop()
+        connection = self.cluster.connect_to_node(node)
+        connection.prepare_threshold = None
+        return connection
+
+    def run_statement(self, query: Record) -> None:
+        scheduled_time = self.start_time + query["offset_seconds"]
+        try:
+            connection = self.acquire_connection(query["node"])
+        except psycopg.Error as error:
+            seconds = max(0, time.monotonic() - scheduled_time)
+            append_measurement(
+                self.output_path, Measurement(query, f"08001: {error}", seconds)
+            )
+            return
+        result, seconds = submit_query(connection, query, scheduled_time)
+        entry = Measurement(query, "", seconds)
+        if query["class"] not in FREQUENT_CLASSES:
+            query["query_id"] = add_log_entry(connection, entry)
+        if connection.closed:
+            # The node has stopped, so its other connections are lost too.
+            self.idle_connections[query["node"]] = []
+        else:
+            self.idle_connections[query["node"]].append(connection)
+
+        def record_outcome() -> None:
+            measurement = check_result(query, result, seconds)
+            measurement.rounds, measurement.attempt_count = (
+                entry.rounds,
+                entry.attempt_count,
+            )
+            append_measurement(self.output_path, measurement)
+
+        # Checking a large result holds the interpreter's lock, which would delay other statements.
+        if "expected_digest" in query:
+            self.deferred_checks.append(record_outcome)
+        else:
+            record_outcome()
+
+    def run_schedule(self, schedule: Schedule, is_stopped: Event) -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        threading.stack_size(512 << 10)
+        errors: list[BaseException] = []
+
+        def collect_error(future: Future[None]) -> None:
+            errors.extend(filter(None, [future.exception()]))
+
+        with ThreadPoolExecutor(MAX_THREAD_COUNT) as threads:
+            for query in schedule():
+                lead_seconds = query.pop("lead_seconds", CONNECTION_LEAD_SECONDS)
+                delay = (
+                    self.start_time
+                    + query["offset_seconds"]
+                    - lead_seconds
+                    - time.monotonic()
+                )
+                if is_stopped.wait(max(0, delay)):
+                    break
+                threads.submit(self.run_statement, query).add_done_callback(
+                    collect_error
+                )
+        for check in self.deferred_checks:
+            check()
+        if errors:
+            raise errors[0]
+
+
+@contextlib.contextmanager
+def run_clients(
+    client: Client, schedules: Iterable[Schedule], is_finite: bool
+) -> Iterator[None]:
+    """Runs each schedule in a process. On exit, waits for the end of finite schedules, and stops others."""
+    context = multiprocessing.get_context("fork")
+    is_stopped = context.Event()
+    processes = [
+        context.Process(
+            target=client.run_schedule, args=(schedule, is_stopped), daemon=True
+        )
+        for schedule in schedules
+    ]
+    for process in processes:
+        process.start()
+    yield
+    if not is_finite:
+        is_stopped.set()
+    for process in processes:
+        process.join()
+        if process.exitcode:
+            raise SystemExit(f"a client process exited with status {process.exitcode}")

@@ -1,0 +1,246 @@
+"""Runs the scenarios against a running cluster."""
+
+import argparse
+import contextlib
+import itertools
+import json
+import math
+import tempfile
+import time
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from random import Random
+
+import psycopg
+from cluster import Cluster
+from measure import Measurement, fetch_trace, measure_alone
+from reference import Record
+from writes import get_default_write_rate
+
+from full_size.clients import (
+    Client,
+    Schedule,
+    append_measurement,
+    read_measurements,
+    run_clients,
+)
+from full_size.grid import HISTORY_END, load_grid
+from full_size.schedules import (
+    PANEL_LEAD_SECONDS,
+    SCREEN_COUNT,
+    group_by_shape,
+    schedule_panels,
+    schedule_queries,
+    schedule_writes,
+)
+from full_size.summary import format_progress, format_summary, list_misses
+
+TIME_COLUMNS = {
+    "readings": "read_at",
+    "faults": "occurred_at",
+    "switch_states": "changed_at",
+}
+WRITES_PER_SECOND_PER_PROCESS = 200
+QUERY_PROCESS_COUNT, SCREEN_PROCESS_COUNT = 2, 4
+# An error with another SQLSTATE means that the write changed nothing. None is a lost connection.
+UNKNOWN_OUTCOMES = ("40003", "None")
+
+
+@dataclass(frozen=True)
+class Scenario:
+    # 0 runs each shape once, one at a time.
+    queries_per_minute: int
+    # One INSERT a node a second.
+    has_peak_writes: bool = False
+    has_screens: bool = False
+
+
+SCENARIOS = {
+    "first": Scenario(0),
+    "calm": Scenario(30),
+    "peak": Scenario(300, has_peak_writes=True),
+    "screens": Scenario(300, has_peak_writes=True, has_screens=True),
+}
+SCENARIO_NAMES = tuple(SCENARIOS)
+
+
+class ScenarioRunner:
+    def __init__(
+        self, cluster: Cluster, bundle: Path, arguments: argparse.Namespace
+    ) -> None:
+        self.cluster, self.grid, self.arguments = cluster, load_grid(bundle), arguments
+        self.output_directory = arguments.output or Path(
+            tempfile.mkdtemp(prefix="cutwise-results-")
+        )
+        self.output_directory.mkdir(parents=True, exist_ok=True)
+        self.all_queries = list(
+            map(json.loads, (bundle / "queries.jsonl").read_text().splitlines())
+        )
+        self.queries = [
+            query
+            for query in self.all_queries
+            if not arguments.only
+            or {query["id"], query["shape"], query["class"]}.intersection(
+                arguments.only
+            )
+        ]
+        if not self.queries:
+            raise SystemExit(
+                f"--only {' '.join(arguments.only)} names no query, shape or class"
+            )
+
+    def list_write_schedules(self, scenario: Scenario) -> list[Schedule]:
+        nodes = list(range(len(self.grid.names)))
+        rate = self.arguments.write_rate
+        if rate is None:
+            rate = (
+                len(nodes)
+                if scenario.has_peak_writes
+                else get_default_write_rate(len(nodes))
+            )
+        count = min(len(nodes), math.ceil(rate / WRITES_PER_SECOND_PER_PROCESS))
+        return [
+            partial(schedule_writes, self.grid, nodes[index::count], rate / count)
+            for index in range(count)
+        ]
+
+    def list_query_schedules(self, name: str) -> list[Schedule]:
+        scenario, duration = SCENARIOS[name], self.arguments.duration
+        if not scenario.queries_per_minute:
+            return []
+        seed = len(SCENARIOS) * self.arguments.seed + SCENARIO_NAMES.index(name)
+        queries = schedule_queries(
+            self.queries, scenario.queries_per_minute, duration, seed, Random()
+        )
+        schedules: list[Schedule] = [
+            queries[index::QUERY_PROCESS_COUNT].copy
+            for index in range(QUERY_PROCESS_COUNT)
+        ]
+        first_shift = Random().randrange(1000)
+        for index in range(SCREEN_PROCESS_COUNT * scenario.has_screens):
+            screens = range(index, SCREEN_COUNT, SCREEN_PROCESS_COUNT)
+            schedules.append(
+                partial(
+                    schedule_panels,
+                    self.grid,
+                    self.all_queries,
+                    screens,
+                    duration,
+                    first_shift,
+                )
+            )
+        return schedules
+
+    def run_first_runs(self, output_path: Path, start_time: float) -> None:
+        time.sleep(max(0, start_time - time.monotonic()))
+        for query, *_ in group_by_shape(self.queries):
+            query = query | {"offset_seconds": time.monotonic() - start_time}
+            try:
+                measurement = measure_alone(self.cluster, query, reads_trace=True)
+            except psycopg.Error as error:
+                measurement = Measurement(query, f"08001: {error}", 0)
+            append_measurement(output_path, measurement)
+            print(format_progress(measurement), flush=True)
+
+    def count_written_rows(self) -> int | str:
+        """Returns the rows that are later than the history, or an error's message."""
+        counts = (
+            f"(SELECT count(*) FROM {table} WHERE {column} >= '{HISTORY_END}')"
+            for table, column in TIME_COLUMNS.items()
+        )
+        try:
+            with self.cluster.connect_to_node(
+                self.grid.names[self.grid.control_centres[0]]
+            ) as connection:
+                [(row_count,)] = connection.execute(
+                    f"SELECT {' + '.join(counts)}"
+                ).fetchall()
+                return int(row_count)
+        except psycopg.Error as error:
+            return f"{error.sqlstate}: {error}"
+
+    def check_written_rows(
+        self, initial_count: int | str, measurements: list[Measurement]
+    ) -> Measurement:
+        """Every acknowledged row must be stored, and no refused one."""
+        writes = [
+            (item.outcome, item.query["row_count"])
+            for item in measurements
+            if item.query["class"] == "write" and item.query["shape"] in TIME_COLUMNS
+        ]
+        low = sum(count for outcome, count in writes if outcome == "exact")
+        high = low + sum(
+            count for outcome, count in writes if outcome.startswith(UNKNOWN_OUTCOMES)
+        )
+        query: Record = {
+            "class": "check",
+            "shape": "written_rows",
+            "node": "",
+            "range": [low, high],
+        }
+        final_count = self.count_written_rows()
+        if isinstance(initial_count, str) or isinstance(final_count, str):
+            return Measurement(query, f"row counts: {initial_count}; {final_count}", 0)
+        row_count = final_count - initial_count
+        return Measurement(
+            query,
+            "exact" if low <= row_count <= high else "WRONG",
+            0,
+            wrong_rows=[[row_count]],
+        )
+
+    def add_slowest_traces(
+        self, output_path: Path, measurements: list[Measurement]
+    ) -> None:
+        """Gathering a trace uses the links, so it follows the scenario."""
+        logged = [
+            item for item in measurements if item.query.get("query_id") is not None
+        ]
+        logged.sort(key=lambda item: item.query["limit_seconds"] - item.elapsed_seconds)
+        for item in logged[: self.arguments.traces]:
+            with (
+                contextlib.suppress(psycopg.Error),
+                self.cluster.open_session(item.query) as connection,
+            ):
+                item.trace = fetch_trace(connection, item.query["query_id"])
+        temporary_path = output_path.with_suffix(".tmp")
+        temporary_path.write_bytes(b"")
+        for item in measurements:
+            append_measurement(temporary_path, item)
+        temporary_path.rename(output_path)
+
+    def choose_output_path(self, name: str) -> Path:
+        """A repeated scenario keeps the earlier results."""
+        paths = (
+            self.output_directory / f"{name}-{number}.jsonl"
+            for number in itertools.count(1)
+        )
+        return next(path for path in paths if not path.exists())
+
+    def run_scenario(self, name: str) -> bool:
+        """Returns whether there was no miss."""
+        scenario, output_path = SCENARIOS[name], self.choose_output_path(name)
+        print(f"\n# {name}: writing {output_path}", flush=True)
+        # No query may precede the first runs.
+        initial_count = (
+            self.count_written_rows() if scenario.queries_per_minute else None
+        )
+        query_schedules = self.list_query_schedules(name)
+        client = Client(
+            self.cluster, output_path, time.monotonic() + PANEL_LEAD_SECONDS
+        )
+        with (
+            run_clients(client, self.list_write_schedules(scenario), is_finite=False),
+            run_clients(client, query_schedules, is_finite=True),
+        ):
+            if not scenario.queries_per_minute:
+                self.run_first_runs(output_path, client.start_time)
+        measurements = read_measurements(output_path)
+        if initial_count is not None:
+            measurements.append(self.check_written_rows(initial_count, measurements))
+        self.add_slowest_traces(output_path, measurements)
+        summary = format_summary(measurements)
+        output_path.with_suffix(".md").write_text(summary + "\n")
+        print(summary, flush=True)
+        return not list_misses(measurements)

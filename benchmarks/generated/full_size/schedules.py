@@ -1,0 +1,146 @@
+"""The arrivals of ad-hoc queries, panel refreshes and writes."""
+
+import itertools
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from datetime import datetime, timedelta
+from random import Random
+
+from reference import Record
+
+from full_size.grid import Grid
+from full_size.writes import draw_write
+
+CLASS_PERCENTAGES = {
+    "recent": 60,
+    "history": 18,
+    "marginal": 12,
+    "series": 7,
+    "transfer": 3,
+}
+SCREEN_COUNT, PANELS_PER_SCREEN, DISTINCT_PANEL_COUNT = 50, 10, 40
+REFRESH_INTERVAL_SECONDS = 5
+# Connecting all panels takes a few seconds.
+PANEL_LEAD_SECONDS = 3
+MICROSECONDS_PER_MILLISECOND = 1000
+
+
+def shift_timestamps(query: Record, microseconds: int) -> Record:
+    """Returns `query` with a new text and the same answer.
+
+    Stored times are whole milliseconds, and queries compare them with literals only by >= and <.
+    Subtracting 1 to 999 `microseconds` from each literal therefore selects the same rows.
+    """
+
+    def shift_literal(match: re.Match[str]) -> str:
+        return f"TIMESTAMP '{datetime.fromisoformat(match[1]) - timedelta(microseconds=microseconds)}'"
+
+    return query | {"sql": re.sub(r"TIMESTAMP '(.*?)'", shift_literal, query["sql"])}
+
+
+def group_by_shape(queries: list[Record]) -> list[list[Record]]:
+    shapes = defaultdict(list)
+    for query in queries:
+        shapes[query["shape"]].append(query)
+    return list(shapes.values())
+
+
+def cycle_variants(queries: list[Record], random: Random) -> Iterator[Record]:
+    """The shapes take turns, and so do the variants of each. A first run's variant comes last."""
+    shapes = group_by_shape(queries)
+    random.shuffle(shapes)
+    cycles = [
+        itertools.cycle(random.sample(shape[1:], len(shape) - 1) + shape[:1])
+        for shape in shapes
+    ]
+    return map(next, itertools.cycle(cycles))
+
+
+def schedule_queries(
+    queries: list[Record],
+    per_minute: float,
+    duration_seconds: float,
+    seed: int,
+    text_random: Random,
+) -> list[Record]:
+    """Poisson arrivals, of which `seed` decides everything but the microseconds of the literals."""
+    random = Random(seed)
+    classes = [
+        name
+        for name, percentage in CLASS_PERCENTAGES.items()
+        for _ in range(percentage)
+        if any(query["class"] == name for query in queries)
+    ]
+    variants = {
+        name: cycle_variants(
+            [query for query in queries if query["class"] == name], random
+        )
+        for name in dict.fromkeys(classes)
+    }
+    count = round(per_minute * duration_seconds / 60)
+    selected = [
+        next(variants[classes[index * len(classes) // count]]) for index in range(count)
+    ]
+    random.shuffle(selected)
+    offsets = sorted(random.uniform(0, duration_seconds) for _ in selected)
+    shifts = itertools.cycle(
+        text_random.sample(range(1, MICROSECONDS_PER_MILLISECOND), 999)
+    )
+    text_counts: Counter[str] = Counter()
+    schedule = []
+    for query, offset in zip(selected, offsets, strict=True):
+        shifted = shift_timestamps(query, next(shifts))
+        schedule.append(
+            shifted
+            | {"offset_seconds": offset, "is_repeat": text_counts[shifted["sql"]] > 0}
+        )
+        text_counts[shifted["sql"]] += 1
+    return schedule
+
+
+def schedule_panels(
+    grid: Grid,
+    queries: list[Record],
+    screens: range,
+    duration_seconds: float,
+    first_shift: int,
+) -> Iterator[Record]:
+    """All screens refresh together. A panel has one text on all screens, and a new one in each refresh."""
+    shapes = group_by_shape([query for query in queries if query["class"] == "recent"])
+    by_number = itertools.chain.from_iterable(
+        itertools.zip_longest(*map(reversed, shapes))
+    )
+    panels = list(filter(None, by_number))[:DISTINCT_PANEL_COUNT]
+    for refresh, offset in enumerate(
+        range(0, round(duration_seconds), REFRESH_INTERVAL_SECONDS)
+    ):
+        shift = 1 + (first_shift + refresh) % (MICROSECONDS_PER_MILLISECOND - 1)
+        texts = [shift_timestamps(panel, shift) for panel in panels]
+        for screen in screens:
+            node = grid.names[grid.control_centres[screen % len(grid.control_centres)]]
+            for panel in Random(screen).sample(
+                texts, min(len(texts), PANELS_PER_SCREEN)
+            ):
+                yield {
+                    name: value
+                    for name, value in panel.items()
+                    if not name.endswith("_seconds")
+                } | {
+                    "class": "panel",
+                    "node": node,
+                    "offset_seconds": offset,
+                    "lead_seconds": PANEL_LEAD_SECONDS,
+                }
+
+
+def schedule_writes(
+    grid: Grid, nodes: list[int], per_second: float, table: str | None = None
+) -> Iterator[Record]:
+    """`nodes` take turns without end. Each run has other new keys, because the earlier ones are stored."""
+    random = Random()
+    phase = random.random()
+    for index, node in enumerate(itertools.cycle(random.sample(nodes, len(nodes)))):
+        yield draw_write(grid, random, node, table) | {
+            "offset_seconds": round((index + phase) / per_second, 4)
+        }

@@ -1,0 +1,211 @@
+"""Checks the full-size generator, and its decomposed oracle against a centralized one."""
+
+import json
+from collections import defaultdict
+from fractions import Fraction
+from random import Random
+
+import duckdb
+import numpy as np
+import pytest
+from answers import is_expected_answer
+from full_size.expected import write_queries
+from full_size.fragments import list_node_tables, write_fragment
+from full_size.grid import GridOptions, define_grid, load_grid
+from full_size.partials import (
+    PARTIALS_FILE,
+    compute_partials,
+    list_shares,
+    write_partials,
+)
+from full_size.queries import list_variants
+from full_size.schedules import schedule_queries, shift_timestamps
+from full_size.writes import TABLE_WEIGHTS, draw_write
+from mesh import Mesh
+
+OPTIONS = GridOptions(
+    seed=5,
+    node_count=6,
+    min_row_count=10_000,
+    max_row_count=80_000,
+    model_row_count=96,
+    week_count=2,
+    variable_names="uuid",
+    variant_factor=0.1,
+)
+MACHINE_COUNT = 2
+
+
+def write_ring(bundle, node_count):
+    names = [f"s{index:03}" for index in range(node_count)]
+    links = [
+        {
+            "source": names[index - 1],
+            "target": name,
+            "bandwidth_bps": 2_000_000,
+            "latency_ms": 5,
+        }
+        for index, name in enumerate(names)
+    ]
+    topology = {"nodes": [{"id": name} for name in names], "links": links}
+    (bundle / "topology.json").write_text(json.dumps(topology))
+
+
+@pytest.fixture(scope="module")
+def bundle(tmp_path_factory):
+    path = tmp_path_factory.mktemp("bundle")
+    write_ring(path, OPTIONS.node_count)
+    define_grid(path, OPTIONS)
+    return path
+
+
+@pytest.fixture(scope="module")
+def queries(bundle):
+    shares, directories = list_shares(load_grid(bundle)), []
+    for index in range(MACHINE_COUNT):
+        directories.append(bundle / f"machine{index}")
+        directories[-1].mkdir()
+        partials = [
+            compute_partials(bundle, share) for share in shares[index::MACHINE_COUNT]
+        ]
+        write_partials(partials, directories[-1] / PARTIALS_FILE)
+    write_queries(bundle, [directory.as_uri() for directory in directories])
+    return list(map(json.loads, (bundle / "queries.jsonl").read_text().splitlines()))
+
+
+@pytest.fixture(scope="module")
+def database(bundle):
+    """The files that the nodes are seeded from, and some background writes."""
+    grid, tables = load_grid(bundle), set()
+    for node, name in enumerate(grid.names):
+        for table in list_node_tables(grid, node):
+            write_fragment(bundle, table, node, bundle / f"data/cutwise_node={name}")
+            tables.add(table)
+    connection = duckdb.connect(config={"threads": 2})
+    for table in tables:
+        connection.execute(
+            f"CREATE TABLE {table} AS FROM read_parquet('{bundle}/data/*/{table}.parquet', hive_partitioning = true)"
+        )
+    random = Random(1)
+    for table in sorted(TABLE_WEIGHTS.keys() - {"failure_model"}) * 12:
+        write = draw_write(grid, random, random.randrange(len(grid.names)), table)
+        values = write["sql"].removeprefix(f"INSERT INTO {table} ")
+        connection.execute(
+            f"INSERT INTO {table} SELECT *, '{write['node']}' FROM ({values})"
+        )
+    return connection
+
+
+def test_merged_partials_equal_centralized_answers(queries, database):
+    selected = [query for query in queries if query["class"] != "marginal"]
+    answers = {
+        query["id"]: database.execute(
+            shift_timestamps(query, 999 * (index % 2))["sql"]
+        ).fetchall()
+        for index, query in enumerate(selected)
+    }
+    assert [
+        query["id"]
+        for query in selected
+        if not is_expected_answer(query, answers[query["id"]])
+    ] == []
+    assert len({query["shape"] for query in selected}) >= 45
+    assert sum(not rows for rows in answers.values()) <= 2
+
+
+def eliminate_all_variables(factors, target, evidence):
+    """Multiplies all factors of the stored model as dictionaries. It relies on no property of the model."""
+    factors = factors + [((name,), {(state,): 1}) for name, state in evidence.items()]
+    remaining = {name for names, _ in factors for name in names}
+
+    def list_scope(name):
+        return sorted(
+            {other for names, _ in factors if name in names for other in names}
+        )
+
+    while True:
+        name = min(
+            remaining, key=lambda name: (name == target, len(list_scope(name)), name)
+        )
+        scope, weights = list_scope(name), defaultdict(Fraction)
+        kept = tuple(other for other in scope if other != name or name == target)
+        for states in np.ndindex(*[4] * len(scope)):
+            assignment, product = dict(zip(scope, states, strict=True)), 1
+            for names, entries in factors:
+                if name in names:
+                    product *= entries.get(tuple(map(assignment.get, names)), 0)
+            weights[tuple(map(assignment.get, kept))] += product
+        if name == target:
+            return [
+                (name, state, float(weight / sum(weights.values())))
+                for (state,), weight in weights.items()
+                if weight
+            ]
+        factors = [factor for factor in factors if name not in factor[0]] + [
+            (kept, weights)
+        ]
+        remaining.remove(name)
+
+
+def test_marginals_equal_elimination_of_the_whole_model(bundle, queries, database):
+    entries = defaultdict(dict)
+    for _, names, states, weight, _ in database.execute(
+        "FROM failure_model"
+    ).fetchall():
+        entries[tuple(names)][tuple(states)] = Fraction(weight)
+    selected = [
+        query
+        for query in queries
+        if query["class"] == "marginal" and query["id"].endswith(".0")
+    ]
+    variants = {variant.id: variant for variant in list_variants(load_grid(bundle))}
+    assert len(selected) == 5
+    for query in selected:
+        _, _, argument = query["sql"].partition("], ")
+        text = (
+            database.execute(
+                f"SELECT ({argument}".replace("json_object_agg", "json_group_object")
+            ).fetchone()[0]
+            if argument
+            else "{}"
+        )
+        rows = [
+            row
+            for target in variants[query["id"]].definition["targets"]
+            for row in eliminate_all_variables(
+                list(entries.items()), target, json.loads(text)
+            )
+        ]
+        assert is_expected_answer(query, rows), query["id"]
+
+
+def test_history_has_moved_meters_and_late_rows(database):
+    [(moved_fraction,)] = database.execute(
+        "SELECT avg((n > 1)::INTEGER) FROM (SELECT count(DISTINCT cutwise_node) AS n FROM readings GROUP BY meter_id)"
+    ).fetchall()
+    [(late_fraction,)] = database.execute(
+        """SELECT avg((occurred_at < latest)::INTEGER) FROM (
+        SELECT occurred_at, max(occurred_at) OVER (PARTITION BY cutwise_node ORDER BY rowid) AS latest FROM faults)"""
+    ).fetchall()
+    assert 0.01 < moved_fraction < 0.04
+    assert 0.008 < late_fraction < 0.012
+
+
+def test_scheduled_queries_have_new_texts(queries):
+    schedule = schedule_queries(queries, 300, 60, 1, Random(1))
+    texts = [query["sql"] for query in schedule if not query["is_repeat"]]
+    assert len(schedule) == 300
+    assert len(set(texts)) == len(texts) > 250
+    assert {query["shape"] for query in schedule} == {
+        query["shape"] for query in queries
+    }
+
+
+def test_balancing_keeps_part_sizes(tmp_path):
+    write_ring(tmp_path, 12)
+    weights = np.array([30, 28, 25, 20] + [2] * 8)
+    parts = Mesh(tmp_path / "topology.json").balance_parts(
+        np.arange(12).reshape(2, 6).tolist(), weights
+    )
+    assert list(map(len, parts)) == [6, 6]
+    assert max(weights[part].sum() for part in parts) <= 1.1 * weights.sum() / 2
