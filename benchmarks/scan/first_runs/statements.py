@@ -1,0 +1,174 @@
+"""The statements of the comparison."""
+
+from datasets import METER_IDS, filter_period
+from engines import Query
+
+
+def list_reading_queries(day_count: int) -> list[Query]:
+    by_meter = "OVER (PARTITION BY meter_id ORDER BY read_at)"
+    newest = "SELECT count(*), sum(register_kwh) FROM ({}) newest"
+    newest_clickhouse = newest.format(
+        "SELECT argMax(r.register_kwh, read_at) AS register_kwh FROM readings r GROUP BY meter_id"
+    )
+    feeder = "meter_id IN (SELECT meter_id FROM meters WHERE feeder = 7)"
+    middle_hour = day_count // 2 * 24
+    return [
+        Query(
+            "meter_history",
+            f"SELECT read_at, kwh, voltage FROM readings WHERE meter_id = {METER_IDS[1234]} ORDER BY read_at",
+        ),
+        Query(
+            "feeder_by_day",
+            "SELECT date_trunc('day', read_at), sum(kwh) FROM readings WHERE meter_id IN (SELECT meter_id FROM meters WHERE feeder = 7) GROUP BY 1",
+        ),
+        Query(
+            "one_hour",
+            f"SELECT count(*), sum(kwh), avg(voltage) FROM readings WHERE {filter_period(middle_hour, 1)}",
+        ),
+        Query(
+            "one_day_by_region",
+            f"SELECT region, sum(kwh) FROM readings JOIN meters USING (meter_id) WHERE {filter_period(middle_hour, 24)} GROUP BY 1",
+        ),
+        Query(
+            "one_week_by_region",
+            f"SELECT region, sum(kwh) FROM readings JOIN meters USING (meter_id) WHERE {filter_period(middle_hour, 168)} GROUP BY 1",
+        ),
+        Query(
+            "latest_distinct_on",
+            newest.format(
+                "SELECT DISTINCT ON (meter_id) register_kwh FROM readings ORDER BY meter_id, read_at DESC"
+            ),
+            None,
+            newest_clickhouse,
+        ),
+        Query(
+            "latest_lateral",
+            newest.format(
+                "SELECT register_kwh FROM meters m, LATERAL (SELECT register_kwh FROM readings r WHERE r.meter_id = m.meter_id ORDER BY read_at DESC LIMIT 1) l"
+            ),
+            newest.format(
+                "SELECT arg_max(register_kwh, read_at) AS register_kwh FROM readings GROUP BY meter_id"
+            ),
+            newest_clickhouse,
+        ),
+        Query(
+            "latest_of_feeder",
+            newest.format(
+                "SELECT register_kwh FROM meters m, LATERAL (SELECT register_kwh FROM readings r WHERE r.meter_id = m.meter_id ORDER BY read_at DESC LIMIT 1) l WHERE feeder = 7"
+            ),
+            newest.format(
+                f"SELECT arg_max(register_kwh, read_at) AS register_kwh FROM readings WHERE {feeder} GROUP BY meter_id"
+            ),
+            newest_clickhouse.replace("GROUP BY", f"WHERE {feeder} GROUP BY"),
+        ),
+        Query(
+            "latest_hours",
+            "SELECT date_trunc('hour', read_at) AS bucket, max(voltage) FROM readings GROUP BY 1 ORDER BY 1 DESC LIMIT 6",
+        ),
+        Query("latest_time", "SELECT meter_id, max(read_at) FROM readings GROUP BY 1"),
+        Query("total", "SELECT sum(kwh), min(voltage), max(voltage) FROM readings"),
+        Query(
+            "by_region",
+            "SELECT region, sum(kwh) FROM readings JOIN meters USING (meter_id) GROUP BY 1",
+        ),
+        Query(
+            "by_hour",
+            "SELECT date_trunc('hour', read_at), sum(kwh), avg(voltage) FROM readings GROUP BY 1",
+        ),
+        Query(
+            "by_region_and_day",
+            "SELECT region, date_trunc('day', read_at), sum(kwh) FROM readings JOIN meters USING (meter_id) GROUP BY 1, 2",
+        ),
+        Query(
+            "by_hour_of_day",
+            "SELECT extract(hour FROM read_at), sum(kwh) FROM readings GROUP BY 1",
+        ),
+        Query(
+            "by_meter_and_day",
+            "SELECT count(*), max(total) FROM (SELECT sum(kwh) AS total FROM readings GROUP BY meter_id, date_trunc('day', read_at)) days",
+        ),
+        Query(
+            "by_meter_and_hour",
+            "SELECT count(*), sum(peak) FROM (SELECT max(total) AS peak FROM (SELECT meter_id, sum(kwh) AS total FROM readings GROUP BY meter_id, date_trunc('hour', read_at)) hours GROUP BY meter_id) peaks",
+        ),
+        Query(
+            "meters_by_day",
+            "SELECT date_trunc('day', read_at), count(DISTINCT meter_id) FROM readings GROUP BY 1",
+        ),
+        Query(
+            "above_threshold",
+            "SELECT region, count(*) FROM readings JOIN meters USING (meter_id) WHERE voltage > 240.3 AND quality = 'measured' GROUP BY 1",
+        ),
+        Query(
+            "float_averages",
+            "SELECT meter_id, avg(voltage), avg(power_factor) FROM readings GROUP BY 1",
+        ),
+        Query(
+            "float_hourly_averages",
+            "SELECT count(*) FROM (SELECT avg(voltage) AS mean FROM readings GROUP BY meter_id, date_trunc('hour', read_at)) hours WHERE mean > 240.01",
+        ),
+        Query(
+            "float_deviation",
+            "SELECT meter_id, stddev_samp(voltage) FROM readings GROUP BY 1",
+        ),
+        Query(
+            "float_correlation",
+            "SELECT meter_id, round(corr(voltage, power_factor) * 1e4) FROM readings GROUP BY 1",
+        ),
+        Query(
+            "numeric_division",
+            "SELECT sum(kwh / ct_ratio) FROM readings JOIN meters USING (meter_id)",
+            None,
+            "SELECT sum(toFloat64(kwh) / ct_ratio) FROM readings JOIN meters USING (meter_id)",
+        ),
+        Query(
+            "numeric_ratio",
+            "SELECT avg(kwh / register_kwh) FROM readings",
+            None,
+            "SELECT avg(toFloat64(kwh) / toFloat64(register_kwh)) FROM readings",
+        ),
+        Query(
+            "percentile_by_meter",
+            "SELECT meter_id, percentile_cont(0.95) WITHIN GROUP (ORDER BY voltage) FROM readings GROUP BY 1",
+            None,
+            "SELECT meter_id, quantileExactInclusive(0.95)(voltage) FROM readings GROUP BY 1",
+        ),
+        Query(
+            "percentile",
+            "SELECT percentile_cont(0.99) WITHIN GROUP (ORDER BY voltage) FROM readings",
+            None,
+            "SELECT quantileExactInclusive(0.99)(voltage) FROM readings",
+        ),
+        Query(
+            "register_steps",
+            f"SELECT count(*) FROM (SELECT register_kwh - lag(register_kwh) {by_meter} AS step FROM readings) steps WHERE step > 2",
+            None,
+            f"SELECT count(*) FROM (SELECT register_kwh - lag(toNullable(register_kwh)) {by_meter} AS step FROM readings) steps WHERE step > 2",
+        ),
+    ]
+
+
+EVENT_QUERIES = [
+    Query(
+        "text_search", "SELECT count(*) FROM events WHERE message LIKE '%overcurrent%'"
+    ),
+    Query(
+        "text_length", "SELECT severity, max(length(message)) FROM events GROUP BY 1"
+    ),
+    Query(
+        "text_pattern",
+        "SELECT count(DISTINCT regexp_replace(message, '^relay ([0-9]+) .*', '\\1')) FROM events",
+    ),
+    Query(
+        "text_groups",
+        "SELECT count(*), max(total) FROM (SELECT count(*) AS total FROM events GROUP BY message) totals",
+    ),
+    Query(
+        "text_of_one_meter",
+        f"SELECT logged_at, message FROM events WHERE meter_id = {METER_IDS[1234]}",
+    ),
+    Query(
+        "random_keys",
+        "SELECT severity, count(DISTINCT incident_id) FROM events GROUP BY 1",
+    ),
+]
