@@ -18,6 +18,7 @@ mod diverged_tables;
 mod dml;
 mod dropped_tables;
 mod empty_scans;
+mod erasure;
 mod expiry_clock;
 mod export;
 mod foreign_keys;

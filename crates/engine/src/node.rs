@@ -24,6 +24,7 @@ use crate::diverged_tables::import_diverged_copies;
 use crate::dropped_tables::{
     inspect_dropped_fragments, release_dropped_names, restore_freed_tables,
 };
+use crate::erasure::serve_erasure_requests;
 use crate::expiry_clock::ExpiryClock;
 use crate::membership::{
     JoinState, cancel_abandoned_removals, detect_unverified_joins, refresh_initial_catalog,
@@ -241,6 +242,7 @@ impl Node {
         node.spawn_task(import_diverged_copies(node.clone()));
         node.spawn_task(serve_catalog_barriers(node.clone()));
         node.spawn_task(resolve_abandoned_transactions(node.clone()));
+        node.spawn_task(serve_erasure_requests(node.clone(), inference_cache.clone()));
         node.spawn_task(maintain_model_sections(node.clone(), inference_cache));
         Ok(node)
     }

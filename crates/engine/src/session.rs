@@ -445,13 +445,21 @@ impl Session {
             Statement::CopyOut { query, options } => {
                 return self.begin_export(query, options).await.map(Outcome::CopyOut);
             }
+            // Skipping it would look like a successful erasure.
+            Statement::Vacuum { erased_tables: Some(_), .. } if !self.is_administrator() => {
+                let message = "only an administrator can run VACUUM FULL";
+                return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+            }
             Statement::Analyze | Statement::Vacuum { .. } if !self.is_administrator() => {
                 let tag = if statement == Statement::Analyze { "ANALYZE" } else { "VACUUM" };
                 self.notices.push(format!("skipping {tag}: only an administrator can run it"));
                 StatementResult::from_tag(tag)
             }
             Statement::Analyze => self.analyze_tables().await?,
-            Statement::Vacuum { is_analyze } => {
+            Statement::Vacuum { is_analyze, erased_tables } => {
+                if let Some(names) = erased_tables {
+                    Box::pin(self.erase_deleted_rows(&names)).await?;
+                }
                 if is_analyze {
                     self.analyze_tables().await?;
                 }

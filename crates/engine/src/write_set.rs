@@ -345,7 +345,7 @@ fn read_live_rows(snapshot: &TableSnapshot, columns: &[usize]) -> Result<Batch> 
 
 fn read_row(snapshot: &TableSnapshot, row_id: u64, columns: &[usize]) -> Result<Vec<Value>> {
     let part = &snapshot.parts[snapshot.parts.partition_point(|part| part.next_row_id() <= row_id)];
-    let offset = part.count_rows_before(row_id);
+    let offset = part.find_row(row_id);
     Ok(part.read(columns, offset..offset + 1)?.get_row(0))
 }
 

@@ -119,7 +119,7 @@ fn apply_changes(
     for row_id in changes.columns[4].iter().filter_map(|id| Some(id.as_integer()? as u64)) {
         let index = snapshot.parts.partition_point(|part| part.next_row_id() <= row_id);
         let part = &mut snapshot.parts[index];
-        let row = part.count_rows_before(row_id) as u32;
+        let row = part.find_row(row_id) as u32;
         Arc::make_mut(part.deleted.get_or_insert_default()).insert(row);
     }
     let is_kept =

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cutwise_runtime::{check_cancellation, yield_if_preempted};
-use cutwise_segment::{BLOCK_ROW_COUNT, TableSnapshot};
+use cutwise_segment::{BLOCK_ROW_COUNT, Part, TableSnapshot};
 use cutwise_types::{Batch, Column, ColumnData, Error, NodeId, Result, SqlState, TableId, Value};
 use serde::Deserialize;
 use smallvec::{Array, SmallVec};
@@ -43,6 +43,10 @@ impl ModelFragment<'_> {
     /// Visits the live rows in ascending order of their row ids.
     pub(crate) fn visit_runs(&self, mut visit: impl FnMut(&Run<'_>) -> Result<()>) -> Result<()> {
         for part in &self.snapshot.parts {
+            if !part.has_ascending_row_ids() {
+                self.visit_sorted_segment(part, &mut visit)?;
+                continue;
+            }
             for start in (0..part.row_count()).step_by(BLOCK_ROW_COUNT) {
                 let rows = start..part.row_count().min(start + BLOCK_ROW_COUNT);
                 if part.count_deleted_rows(rows.clone()) == rows.len() {
@@ -56,6 +60,23 @@ impl ModelFragment<'_> {
                 let live_rows = live_rows.unwrap_or_else(|| (0..batch.row_count as u32).collect());
                 visit_block(&batch, &row_ids, &live_rows, &mut visit)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Reads many rows at once, because consecutive ids may be in different blocks.
+    fn visit_sorted_segment(
+        &self,
+        part: &Part,
+        visit: &mut impl FnMut(&Run<'_>) -> Result<()>,
+    ) -> Result<()> {
+        const STEP_ID_COUNT: usize = 16 * BLOCK_ROW_COUNT;
+        for start in (part.first_row_id..part.next_row_id()).step_by(STEP_ID_COUNT) {
+            yield_if_preempted();
+            check_cancellation()?;
+            let row_ids = start..start + STEP_ID_COUNT as u64;
+            let (batch, row_ids) = part.read_in_id_order(&self.column_indexes, row_ids, false)?;
+            visit_block(&batch, &row_ids, &Vec::from_iter(0..batch.row_count as u32), visit)?;
         }
         Ok(())
     }

@@ -63,6 +63,10 @@ impl RunningRefreshes {
             && outcome.wait_for(Option::is_some).await.is_ok()
         {}
     }
+
+    pub fn list_ids(&self) -> Vec<MetadataId> {
+        self.outcomes.lock().keys().copied().collect()
+    }
 }
 
 /// What a refresh job does.

@@ -11,6 +11,7 @@ mod domains;
 mod epoch;
 mod epoch_copy;
 mod epochs;
+mod erasure;
 mod files;
 mod index_choice;
 mod index_definition;

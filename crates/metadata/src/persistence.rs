@@ -16,6 +16,8 @@ pub(crate) struct Persistence {
     is_restored: watch::Sender<bool>,
     unsaved_ids: Mutex<BTreeSet<MetadataId>>,
     changes: Notify,
+    /// Held while the files of an entry are changed.
+    pub file_lock: tokio::sync::Mutex<()>,
 }
 
 impl Persistence {
@@ -66,6 +68,7 @@ fn restore_manifest(metadata: &Metadata, manifest: Manifest) {
 }
 
 async fn save_metadata(metadata: &Metadata, id: MetadataId) -> Result<()> {
+    let _guard = metadata.persistence.file_lock.lock().await;
     let (entry, files) = (metadata.entries.lock().get(&id).cloned(), metadata.files.clone());
     let is_oversize = |entry: &Entry| matches!(entry.publication.content, Content::OversizeIndex);
     let Some(Entry { metadata_key, publication, own_rows, .. }) =

@@ -91,8 +91,7 @@ fn list_fields(batch: &Batch, first_id: u32) -> Vec<Field> {
 }
 
 fn load_segments(batches: impl Iterator<Item = Batch>, fields: &[Field]) -> Vec<Bytes> {
-    let types = Vec::from_iter(fields.iter().map(|field| field.data_type.clone()));
-    let mut builder = SegmentBuilder::new(&types);
+    let mut builder = SegmentBuilder::new(fields.len(), None);
     let mut segments =
         Vec::from_iter(batches.flat_map(|batch| builder.push(batch).expect("valid rows")));
     segments.extend(builder.finish().expect("valid rows"));

@@ -80,6 +80,11 @@ impl Executor {
         prepare_all_metadata(&self.state.ranks.metadata).await
     }
 
+    /// Removes this node's statistics and holder indexes of `tables`, or of all tables.
+    pub async fn erase_metadata(&self, tables: Option<&[TableId]>) -> Result<()> {
+        self.state.ranks.metadata.erase_entries(tables).await
+    }
+
     /// Tells the holder indexes, in the background, of `rows` that this node inserts into `table`.
     pub fn register_rows(&self, table: TableId, rows: &Batch) {
         self.state.ranks.metadata.register_rows(table, rows);

@@ -4,18 +4,19 @@
 //! Input that is already ordered is encoded once.
 
 use bytes::Bytes;
-use cutwise_types::{Batch, DataType, Result};
+use cutwise_types::{Batch, Result};
 
 use crate::fragment_dictionary::FragmentDictionary;
-use crate::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentEncoder, Zone};
+use crate::time_order::{find_time_order, get_time_range};
+use crate::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentEncoder};
 
 /// Rows are clustered within windows of this many compressed bytes.
 const MAX_RUN_BYTES: usize = 384 << 20;
 /// Wide rows end a run before it has [`SEGMENT_ROW_COUNT`] rows.
 const MAX_PENDING_BYTES: usize = 128 << 20;
 
-/// Orders rows by the first timestamp column, or else the first date column. Rows with equal
-/// times, and the rows of a table without such a column, keep their order.
+/// Orders rows by a time column. Rows with equal times, and the rows of a table without such a
+/// column, keep their order.
 pub struct SegmentBuilder {
     column_count: usize,
     time_column: Option<usize>,
@@ -27,14 +28,10 @@ pub struct SegmentBuilder {
 }
 
 impl SegmentBuilder {
-    pub fn new(column_types: &[DataType]) -> Self {
-        let find_column = |types: &[DataType]| {
-            column_types.iter().position(|data_type| types.contains(data_type))
-        };
+    pub fn new(column_count: usize, time_column: Option<usize>) -> Self {
         Self {
-            column_count: column_types.len(),
-            time_column: find_column(&[DataType::Timestamp, DataType::TimestampTz])
-                .or_else(|| find_column(&[DataType::Date])),
+            column_count,
+            time_column,
             pending: Vec::new(),
             pending_row_count: 0,
             pending_bytes: 0,
@@ -84,8 +81,9 @@ impl SegmentBuilder {
         pending.retain(|batch| !batch.is_empty());
         let total_count = std::mem::take(&mut self.pending_row_count);
         let row_count = row_count.min(total_count);
-        let order =
-            self.time_column.and_then(|index| find_time_order(&join_column(&pending, index)));
+        let order = self
+            .time_column
+            .and_then(|index| find_time_order(&join_column(&pending, index).columns[0]));
         self.dictionaries.resize_with(self.column_count, FragmentDictionary::default);
         let (mut encoder, mut later_columns) = (SegmentEncoder::new(row_count), Vec::new());
         // Only one column is copied at a time.
@@ -148,24 +146,6 @@ fn join_column(batches: &[Batch], index: usize) -> Batch {
         1,
         &Vec::from_iter(batches.iter().map(|batch| batch.select_columns(&[index]))),
     )
-}
-
-/// Returns the row indexes in the order of `times`, or `None` if they have it. NULL sorts last.
-fn find_time_order(times: &Batch) -> Option<Vec<u32>> {
-    let times = times.columns[0].iter().map(|time| time.as_integer().unwrap_or(i64::MAX));
-    let mut keys: Vec<(i64, u32)> = times.zip(0..).collect();
-    if keys.is_sorted() {
-        return None;
-    }
-    keys.sort_by_key(|key| key.0);
-    Some(keys.iter().map(|key| key.1).collect())
-}
-
-fn get_time_range(zone: Option<&Zone>) -> (i64, i64) {
-    let range = zone.and_then(|zone| zone.range.as_ref());
-    range
-        .and_then(|(min, max)| min.as_integer().zip(max.as_integer()))
-        .unwrap_or((i64::MAX, i64::MAX))
 }
 
 /// Whether a run reaches past the middle of the next one.

@@ -176,6 +176,7 @@ fn hash_part(part: &Part, columns: &[usize]) -> Result<Vec<(u64, u64)>> {
             None => live_rows.extend(block),
         }
     }
+    live_rows.sort_by_key(|&(row_id, _)| row_id);
     Ok(live_rows)
 }
 

@@ -2,40 +2,43 @@
 
 use bytes::Bytes;
 use cutwise_encoding::encode_integer_set;
+use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::column_writer::write_column;
+use crate::find_key_order;
 use crate::fragment_dictionary::FragmentDictionary;
-use crate::layout::Footer;
-use crate::segment::{FORMAT_VERSION, MAGIC, SPARSE_FORMAT_VERSION};
+use crate::layout::{Footer, RowIdLayout};
+use crate::permutation::{Permutation, invert_permutation};
+use crate::segment::{FORMAT_VERSION, MAGIC};
 
 pub struct SegmentEncoder {
     output: Vec<u8>,
     footer: Footer,
-    footer_suffix: Vec<u8>,
+    row_ids: RowIdLayout,
 }
 
 impl SegmentEncoder {
     /// Starts a segment of at most `u32::MAX` rows with consecutive ids.
     pub fn new(row_count: usize) -> Self {
-        Self::with_version(row_count, FORMAT_VERSION, Vec::new())
-    }
-
-    /// Starts a segment of rows with the ascending `row_ids`, which span under 2^32 ids.
-    pub fn with_row_ids(row_ids: &[u64]) -> Self {
-        let offsets = Vec::from_iter(row_ids.iter().map(|row_id| (row_id - row_ids[0]) as i64));
-        if offsets.last().is_none_or(|&last| last as usize + 1 == row_ids.len()) {
-            return Self::new(row_ids.len());
-        }
-        Self::with_version(row_ids.len(), SPARSE_FORMAT_VERSION, encode_integer_set(&offsets))
-    }
-
-    fn with_version(row_count: usize, version: u8, footer_suffix: Vec<u8>) -> Self {
         let row_count = u32::try_from(row_count).expect("a segment has under 2^32 rows");
-        let (columns, is_corrupted, decoded_bytes) = Default::default();
+        let (columns, is_corrupted, decoded_bytes, row_ids) = Default::default();
         let footer = Footer { row_count, columns, is_corrupted, decoded_bytes };
-        Self { output: [MAGIC.as_slice(), &[version]].concat(), footer, footer_suffix }
+        Self { output: [MAGIC.as_slice(), &[FORMAT_VERSION]].concat(), footer, row_ids }
+    }
+
+    /// Starts a segment of rows with the distinct `row_ids`, which span under 2^32 ids.
+    pub fn with_row_ids(row_ids: &[u64]) -> Self {
+        let first_row_id = row_ids.iter().copied().min().unwrap_or(0);
+        let mut offsets = Vec::from_iter(row_ids.iter().map(|id| (id - first_row_id) as u32));
+        let permutation = find_key_order(&offsets).map(|rows| {
+            offsets = rows.iter().map(|&row| offsets[row as usize]).collect();
+            Permutation::new(&invert_permutation(&rows))
+        });
+        let has_gaps = offsets.last().is_some_and(|&last| last as usize >= offsets.len());
+        let offsets = has_gaps.then(|| encode_integer_set(&map_slice(&offsets, i64::from)));
+        Self { row_ids: RowIdLayout { offsets, permutation }, ..Self::new(row_ids.len()) }
     }
 
     /// `column` has all rows of the segment.
@@ -58,10 +61,9 @@ impl SegmentEncoder {
     }
 
     pub fn finish(self) -> Bytes {
-        let Self { mut output, footer, footer_suffix } = self;
+        let Self { mut output, footer, row_ids } = self;
         let footer_start = output.len();
-        output.extend(postcard::to_stdvec(&footer).expect("a footer has known lengths"));
-        output.extend(footer_suffix);
+        output.extend(postcard::to_stdvec(&(footer, row_ids)).expect("a footer has known lengths"));
         output.extend(((output.len() - footer_start) as u32).to_le_bytes());
         output.extend(xxh3_128(&output).to_le_bytes());
         output.extend(crc32fast::hash(&output[footer_start..]).to_le_bytes());

@@ -10,6 +10,7 @@ use cutwise_types::{Error, Result, Text};
 use serde::{Deserialize, Serialize};
 
 use crate::packing::Packing;
+use crate::permutation::Permutation;
 use crate::{DistinctSketch, Segment, Zone};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -21,6 +22,14 @@ pub(crate) struct Footer {
     pub is_corrupted: AtomicBool,
     #[serde(skip)]
     pub decoded_bytes: AtomicUsize,
+}
+
+/// Follows the footer. Both fields are `None` if each row's id is the first one plus its index.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RowIdLayout {
+    /// The encoded set of the ids minus the lowest, if they have gaps.
+    pub offsets: Option<Vec<u8>>,
+    pub permutation: Option<Permutation>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +53,12 @@ pub(crate) enum ColumnFormat {
     TextDictionary(Extent),
     /// Each block is a one-column batch in the link encoding.
     Batches,
+}
+
+impl ColumnFormat {
+    pub fn has_dictionary(&self) -> bool {
+        matches!(self, Self::IntegerDictionary(..) | Self::TextDictionary(_))
+    }
 }
 
 #[derive(Clone, Debug)]

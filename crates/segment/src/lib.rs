@@ -12,6 +12,7 @@ mod index_set;
 mod key_index;
 mod layout;
 mod packing;
+mod permutation;
 mod recent_dictionaries;
 mod row_ids;
 mod scan_dictionary;
@@ -20,6 +21,7 @@ mod shared_dictionary;
 mod sketch;
 mod snapshot;
 mod stored_dictionary;
+mod time_order;
 mod zone;
 
 pub use builder::SegmentBuilder;
@@ -33,6 +35,7 @@ pub use scan_dictionary::ScanDictionary;
 pub use segment::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentId};
 pub use sketch::DistinctSketch;
 pub use snapshot::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, SnapshotVersion, TableSnapshot};
+pub use time_order::{find_key_order, find_time_order};
 pub use zone::Zone;
 
 /// The partial aggregate of a segment is cached only if it has at least this many rows per group.

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::index_set::IndexSet;
-use crate::layout::{ColumnLayout, Footer};
+use crate::layout::{ColumnLayout, Footer, RowIdLayout};
+use crate::permutation::Permutation;
 use crate::{ColumnReader, DistinctSketch, ScanDictionary, SegmentEncoder, Zone};
 
 /// The rows of a block, which is the unit of decoding and of zone-map pruning.
@@ -23,9 +24,10 @@ pub const SEGMENT_ROW_COUNT: usize = 1 << 20;
 
 pub(crate) const MAGIC: &[u8; 4] = b"CWSG";
 const HEADER_BYTES: usize = MAGIC.len() + 1;
-pub(crate) const FORMAT_VERSION: u8 = 1;
-/// The version of a segment whose footer ends with the offsets of its row ids.
-pub(crate) const SPARSE_FORMAT_VERSION: u8 = 2;
+pub(crate) const FORMAT_VERSION: u8 = 3;
+/// In version 1 the row ids are consecutive, and in version 2 the footer ends with their offsets.
+const DENSE_FORMAT_VERSION: u8 = 1;
+const SPARSE_FORMAT_VERSION: u8 = 2;
 /// The footer's length (4 bytes), the content hash (16) and a CRC-32 of the footer and both (4).
 const TRAILER_BYTES: usize = 24;
 const HASH_OFFSET_FROM_END: usize = 20;
@@ -47,6 +49,7 @@ pub struct Segment {
     file: Arc<dyn FileReader>,
     footer: Arc<Footer>,
     row_offsets: Option<Arc<RoaringBitmap>>,
+    permutation: Option<Arc<Permutation>>,
     pub(crate) indexes: Arc<IndexSet>,
 }
 
@@ -56,7 +59,7 @@ impl Segment {
         SegmentEncoder::new(batch.row_count).encode_batch(batch)
     }
 
-    /// As [`Self::encode`], for rows with the ascending `row_ids`, which span under 2^32 ids.
+    /// As [`Self::encode`], for rows with the distinct `row_ids`, which span under 2^32 ids.
     pub fn encode_with_row_ids(batch: &Batch, row_ids: &[u64]) -> Bytes {
         SegmentEncoder::with_row_ids(row_ids).encode_batch(batch)
     }
@@ -73,11 +76,9 @@ impl Segment {
             |cause: &str| Error::corrupted(format!("a segment of {length} bytes {cause}"));
         let header = file.read_range(0..length.min(HEADER_BYTES))?;
         let version = match header.strip_prefix(MAGIC).and_then(<[u8]>::first) {
-            Some(&version @ (FORMAT_VERSION | SPARSE_FORMAT_VERSION)) => version,
+            Some(&version @ DENSE_FORMAT_VERSION..=FORMAT_VERSION) => version,
             Some(version) => {
-                let cause = format!(
-                    "has format version {version}, expected {FORMAT_VERSION} or {SPARSE_FORMAT_VERSION}"
-                );
+                let cause = format!("has format version {version}, expected 1 to {FORMAT_VERSION}");
                 return Err(create_error(&cause));
             }
             None => return Err(create_error("has no segment header")),
@@ -85,10 +86,9 @@ impl Segment {
         let trailer = file.read_range(length.saturating_sub(TRAILER_BYTES)..length)?;
         let footer_length = trailer.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
         let footer_start = length.saturating_sub(TRAILER_BYTES + footer_length as usize);
-        let (id, footer, row_offsets) =
-            parse_footer(version, &file.read_range(footer_start..length)?)
-                .ok_or_else(|| create_error("has a corrupted footer"))?;
-        Ok(Self { id, file, footer: Arc::new(footer), row_offsets, indexes: Arc::default() })
+        let footer_bytes = file.read_range(footer_start..length)?;
+        parse_footer(version, &footer_bytes, file)
+            .ok_or_else(|| create_error("has a corrupted footer"))
     }
 
     /// Checks every byte against the content hash.
@@ -143,7 +143,11 @@ impl Segment {
         self.footer.row_count as usize
     }
 
-    /// Returns the offset of each row's id from the first row's, or `None` if the ids are consecutive.
+    pub(crate) fn get_permutation(&self) -> Option<&Permutation> {
+        self.permutation.as_deref()
+    }
+
+    /// Returns the set of the row ids minus the lowest, or `None` if they have no gap.
     pub fn get_row_offsets(&self) -> Option<&RoaringBitmap> {
         self.row_offsets.as_deref()
     }
@@ -231,6 +235,35 @@ impl Segment {
         Ok(Column::concatenate(&blocks.iter().collect::<Vec<_>>()))
     }
 
+    /// Whether a dictionary has an entry that no row uses. Only a bulk load writes such entries.
+    pub fn has_unused_entries(&self) -> Result<bool> {
+        for column_index in 0..self.column_count() {
+            let (mut is_used, mut dictionary) = (Vec::new(), ScanDictionary::default());
+            let number_entries = |entries: &Column| {
+                is_used = vec![false; entries.len()];
+                (0..entries.len() as u32).collect()
+            };
+            if !self.footer.columns[column_index].format.has_dictionary() {
+                continue;
+            }
+            let reader =
+                self.open_translated_column(column_index, &mut dictionary, number_entries)?;
+            for block in reader
+                .iter()
+                .flat_map(|reader| (0..self.block_count()).map(|index| reader.read_block(index)))
+            {
+                block?
+                    .iter()
+                    .filter_map(|code| code.as_integer())
+                    .for_each(|code| is_used[code as usize] = true);
+            }
+            if is_used.contains(&false) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(crate) fn get_layout(&self, column_index: usize) -> Option<&ColumnLayout> {
         self.footer.columns.get(column_index)
     }
@@ -243,10 +276,7 @@ impl std::fmt::Debug for Segment {
 }
 
 /// `bytes` are the footer and the trailer.
-fn parse_footer(
-    version: u8,
-    bytes: &[u8],
-) -> Option<(SegmentId, Footer, Option<Arc<RoaringBitmap>>)> {
+fn parse_footer(version: u8, bytes: &[u8], file: Arc<dyn FileReader>) -> Option<Segment> {
     let (checked_bytes, checksum) = bytes.split_last_chunk()?;
     let (hashed_bytes, hash) = checked_bytes.split_last_chunk()?;
     let (footer_bytes, footer_length) = hashed_bytes.split_last_chunk()?;
@@ -262,12 +292,25 @@ fn parse_footer(
         let lengths = first_rows.map(|first| (row_count - first).min(BLOCK_ROW_COUNT as u64));
         column.blocks.iter().map(|block| block.zone.row_count).eq(lengths)
     };
-    let is_valid = footer.columns.iter().all(has_expected_blocks);
-    let row_offsets = match version {
-        SPARSE_FORMAT_VERSION => Some(Arc::new(parse_row_offsets(suffix, row_count)?)),
-        _ => None,
+    let RowIdLayout { offsets, permutation } = match version {
+        DENSE_FORMAT_VERSION => RowIdLayout::default(),
+        SPARSE_FORMAT_VERSION => RowIdLayout { offsets: Some(suffix.to_vec()), permutation: None },
+        _ => postcard::from_bytes(suffix).ok()?,
     };
-    is_valid.then_some((SegmentId(u128::from_le_bytes(*hash)), footer, row_offsets))
+    let row_offsets = match offsets {
+        Some(bytes) => Some(Arc::new(parse_row_offsets(&bytes, row_count)?)),
+        None => None,
+    };
+    let is_valid = footer.columns.iter().all(has_expected_blocks)
+        && permutation.as_ref().is_none_or(|permutation| permutation.is_valid(row_count as usize));
+    is_valid.then(|| Segment {
+        id: SegmentId(u128::from_le_bytes(*hash)),
+        file,
+        footer: Arc::new(footer),
+        row_offsets,
+        permutation: permutation.map(Arc::new),
+        indexes: Arc::default(),
+    })
 }
 
 fn parse_row_offsets(bytes: &[u8], row_count: u64) -> Option<RoaringBitmap> {

@@ -8,7 +8,8 @@ use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Segment;
+use crate::permutation::invert_permutation;
+use crate::{BLOCK_ROW_COUNT, Segment, find_key_order};
 
 /// Row ids from this one on belong to an open transaction, and are used again after it.
 pub const FIRST_PROVISIONAL_ROW_ID: u64 = 1 << 62;
@@ -24,9 +25,10 @@ pub struct TableSnapshot {
     pub parts: Vec<Part>,
 }
 
-/// Rows with ascending row ids. Cloning is cheap.
+/// Rows whose ids are in a range that no other part overlaps. Cloning is cheap.
 #[derive(Clone, Debug)]
 pub struct Part {
+    /// The lowest id. In a sorted segment, it need not be that of the first row.
     pub first_row_id: u64,
     pub rows: PartRows,
     /// The indexes of the deleted rows.
@@ -79,11 +81,7 @@ impl TableSnapshot {
     /// Returns the view that has only the rows whose row id is in `row_ids`. A part inside the
     /// range keeps its version.
     pub fn select_row_range(&self, row_ids: Range<u64>) -> Self {
-        self.select_offsets(|part| {
-            let [start, end] =
-                [row_ids.start, row_ids.end].map(|row_id| part.count_rows_before(row_id) as u32);
-            create_bitmap(start..end)
-        })
+        self.select_offsets(|part| part.find_rows_in_range(row_ids.clone()))
     }
 
     /// As [`Self::select_row_range`], for any set of row ids.
@@ -106,7 +104,7 @@ impl TableSnapshot {
     }
 }
 
-fn create_bitmap(offsets: Range<u32>) -> RoaringBitmap {
+pub(crate) fn create_bitmap(offsets: Range<u32>) -> RoaringBitmap {
     let mut bitmap = RoaringBitmap::new();
     bitmap.insert_range(offsets);
     bitmap
@@ -172,6 +170,42 @@ impl Part {
     pub fn read_live(&self, column_indexes: &[usize], rows: Range<usize>) -> Result<Batch> {
         let batch = self.read(column_indexes, rows.clone())?;
         Ok(self.find_live_rows(rows).map_or_else(|| batch.clone(), |live| batch.take(&live)))
+    }
+
+    /// Reads `rows`, which may have any order, and decodes only the blocks that have one.
+    pub fn take_rows(&self, column_indexes: &[usize], rows: &[u32]) -> Result<Batch> {
+        let order = find_key_order(rows);
+        let sorted_rows = match &order {
+            Some(order) => order.iter().map(|&position| rows[position as usize]).collect(),
+            None => rows.to_vec(),
+        };
+        let get_start = |row: u32| row - row % BLOCK_ROW_COUNT as u32;
+        let read_block = |rows: &[u32]| {
+            let start = get_start(rows[0]);
+            let end = self.row_count().min(start as usize + BLOCK_ROW_COUNT);
+            let offsets = Vec::from_iter(rows.iter().map(|row| row - start));
+            Ok(self.read(column_indexes, start as usize..end)?.take(&offsets))
+        };
+        let blocks = sorted_rows.chunk_by(|&left, &right| get_start(left) == get_start(right));
+        let batches = blocks.map(read_block).collect::<Result<Vec<_>>>()?;
+        let batch = Batch::concatenate(column_indexes.len(), &batches);
+        Ok(order.map_or_else(|| batch.clone(), |order| batch.take(&invert_permutation(&order))))
+    }
+
+    /// Reads the rows in `row_ids` in ascending order of their ids, and returns those too.
+    pub fn read_in_id_order(
+        &self,
+        column_indexes: &[usize],
+        row_ids: Range<u64>,
+        includes_deleted_rows: bool,
+    ) -> Result<(Batch, Vec<u64>)> {
+        let deleted = self.deleted.as_deref().filter(|_| !includes_deleted_rows);
+        let rows = self.list_rows_by_id(row_ids.clone()).into_iter();
+        let (rows, row_ids): (Vec<u32>, Vec<u64>) = rows
+            .zip(self.list_ids_in_range(row_ids))
+            .filter(|&(row, _)| deleted.is_none_or(|deleted| !deleted.contains(row)))
+            .unzip();
+        Ok((self.take_rows(column_indexes, &rows)?, row_ids))
     }
 
     /// The version of the snapshot that has only this part.

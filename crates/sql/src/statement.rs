@@ -141,9 +141,11 @@ pub enum Statement {
     Unlisten,
     /// Refreshes the statistics of every table, whichever tables the statement lists.
     Analyze,
-    /// Compaction is automatic, so only the statistics are refreshed, if `is_analyze`.
+    /// Compaction is automatic, so it has an effect only with `FULL` or `ANALYZE`.
     Vacuum {
         is_analyze: bool,
+        /// With `FULL`, the listed tables. An empty list stands for all tables.
+        erased_tables: Option<Vec<String>>,
     },
     /// An index without `UNIQUE`, on valid columns. It cannot change any result.
     CreateIndex,

@@ -58,8 +58,7 @@ pub struct StagedRows {
 }
 
 pub(crate) fn create_builder(schema: &TableSchema) -> SegmentBuilder {
-    let types: Vec<_> = schema.columns.iter().map(|column| column.data_type.clone()).collect();
-    SegmentBuilder::new(&types)
+    SegmentBuilder::new(schema.columns.len(), schema.find_time_column())
 }
 
 impl BulkLoad {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_runtime::Stopwatch;
-use cutwise_types::{NodeId, NodeSet, PossibleLoss, TableId};
+use cutwise_types::{NodeId, NodeSet, PossibleLoss, TableId, TableSchema};
 
 use crate::Position;
 use crate::fragment::Fragment;
@@ -30,8 +30,8 @@ pub struct StoreConfiguration {
     pub seals: BTreeMap<NodeId, SealState>,
     /// Has a value for a dropped table: the homes that still keep their fragments of it.
     pub tables: BTreeMap<TableId, Option<NodeSet>>,
-    /// The key columns of each table that has a primary key.
-    pub primary_keys: BTreeMap<TableId, Vec<usize>>,
+    /// They determine the order of a table's segments, and their indexes.
+    pub schemas: BTreeMap<TableId, Arc<TableSchema>>,
     pub handovers: BTreeMap<NodeId, HandoverState>,
     /// The nodes whose disks an operator has declared lost.
     pub lost_nodes: NodeSet,
@@ -78,6 +78,10 @@ pub struct HandoverState {
 impl StoreConfiguration {
     pub(crate) fn get_candidates(&self, home: NodeId) -> &[NodeId] {
         self.candidates.get(home.index()).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn find_time_column(&self, table: TableId) -> Option<usize> {
+        self.schemas.get(&table)?.find_time_column()
     }
 
     pub(crate) fn is_table_dropped(&self, home: NodeId, table: TableId) -> bool {

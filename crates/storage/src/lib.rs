@@ -8,6 +8,7 @@ mod bulk;
 mod configuration;
 mod context;
 mod divergence;
+mod erasure;
 mod fragment;
 mod freed_tables;
 mod home;

@@ -148,7 +148,7 @@ pub(crate) async fn manage_space(store: Store) {
 /// A checkpoint removes the segments whose rows were all deleted.
 fn request_segment_removal(copy: &LocalCopy) {
     let used_ids = list_used_segments(&copy.read_state());
-    if copy.segments.has_unused(&used_ids) {
+    if !copy.segments.list_unused(&used_ids).is_empty() {
         copy.update_state(|state| state.log.request_checkpoint());
     }
 }

@@ -31,6 +31,19 @@ pub struct ColumnSchema {
 }
 
 impl TableSchema {
+    /// Returns the column by which segments are sorted: that of the retention, else the first
+    /// timestamp, else the first date.
+    pub fn find_time_column(&self) -> Option<usize> {
+        let find_column = |types: &[DataType]| {
+            self.columns
+                .iter()
+                .position(|column| types.contains(&column.data_type) && !column.is_dropped())
+        };
+        (self.retention.as_ref().map(|retention| retention.column))
+            .or_else(|| find_column(&[DataType::Timestamp, DataType::TimestampTz]))
+            .or_else(|| find_column(&[DataType::Date]))
+    }
+
     /// Whether a write must give column `index` a value. Only `is_nullable` is a fact about the
     /// stored rows, because a primary key can be added while other nodes write.
     pub fn requires_value(&self, index: usize) -> bool {

@@ -22,7 +22,6 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
             },
         )
     });
-    let keyed_tables = catalog.tables.values().filter(|schema| !schema.primary_key.is_empty());
     StoreConfiguration {
         version: catalog.version,
         is_synchronized: false,
@@ -42,7 +41,7 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
             .collect(),
         possible_losses: catalog.recovery.possible_losses.clone(),
         tables: catalog.list_stored_tables(),
-        primary_keys: keyed_tables.map(|schema| (schema.id, schema.primary_key.clone())).collect(),
+        schemas: catalog.tables.values().map(|schema| (schema.id, schema.clone())).collect(),
         next_table_id: catalog.next_table_id,
     }
 }

@@ -3,6 +3,7 @@
 mod absent_logs;
 mod access_changes;
 mod activity;
+mod aged_tables;
 mod atomic_ddl;
 mod catalog_recovery;
 mod compatibility;
@@ -13,6 +14,7 @@ mod ddl_histories;
 mod ddl_model;
 mod ddl_recovery;
 mod equal_values;
+mod erasure;
 mod exchanges;
 mod factoring;
 mod first_runs;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_runtime::{MemoryBudget, run_compute, set_scratch_budget};
 use cutwise_segment::{SEGMENT_ROW_COUNT, ScanDictionary, Segment, SegmentBuilder};
-use cutwise_types::{Batch, ColumnData, DataType, Value, mix_bits};
+use cutwise_types::{Batch, ColumnData, Value, mix_bits};
 
 use crate::{create_segment, read_all};
 
@@ -21,13 +21,16 @@ fn a_later_segment_of_a_load_shares_the_dictionary_only_if_it_uses_most_entries(
     for (later_keys, expected_count) in [(3000..30_000, 1), (20_000..30_000, 2)] {
         let first_rows = (0..KEY_COUNT as u32).cycle().take(SEGMENT_ROW_COUNT);
         let later_rows = create_keys().take(&Vec::from_iter(later_keys.cycle().take(150_000)));
-        let mut builder = SegmentBuilder::new(&[DataType::BigInt, DataType::Text]);
+        let mut builder = SegmentBuilder::new(2, None);
         for rows in [create_keys().take(&Vec::from_iter(first_rows)), later_rows.clone()] {
             assert!(builder.push(rows).unwrap().is_empty());
         }
         let segments = builder.finish().unwrap().into_iter();
         let segments = Vec::from_iter(segments.map(|bytes| Segment::open(bytes).unwrap()));
         assert!(read_all(&segments[1]).unwrap().to_rows() == later_rows.to_rows());
+        let unused =
+            Vec::from_iter(segments.iter().map(|segment| segment.has_unused_entries().unwrap()));
+        assert_eq!(unused, [false, expected_count == 1]);
         for column_index in 0..2 {
             let (mut dictionary, mut translation_count) = (ScanDictionary::default(), 0);
             for segment in &segments {

@@ -8,7 +8,7 @@ use cutwise_segment::{
     BLOCK_ROW_COUNT, DistinctSketch, Part, PartRows, SEGMENT_ROW_COUNT, Segment, SegmentBuilder,
     TableSnapshot, Zone,
 };
-use cutwise_types::{Batch, Column, ColumnData, DataType, SqlState, Value, mix_bits};
+use cutwise_types::{Batch, Column, ColumnData, SqlState, Value, mix_bits};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use random_rows::generate_batch;
@@ -110,7 +110,7 @@ fn mutated_segments_with_matching_checksums_give_an_error_or_valid_columns() {
     for seed in 0..300 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let batch = generate_batch(rng, 300);
-        let row_ids = Vec::from_iter((0..300).map(|row| row * (1 + seed % 3)));
+        let row_ids = Vec::from_iter((0..300).map(|row| (row ^ (seed % 2)) * (1 + seed % 3)));
         let original = Segment::encode_with_row_ids(&batch, &row_ids);
         for _ in 0..60 {
             let mut bytes = original.to_vec();
@@ -219,7 +219,7 @@ fn builder_clusters_shuffled_rows_by_time() {
     let row_count = SEGMENT_ROW_COUNT + 200_000;
     let get_time = |row| (mix_bits(row as u64) % 1000) as i64;
     let batch = create_batch(row_count, &[|row| row, get_time]);
-    let mut builder = SegmentBuilder::new(&[DataType::BigInt, DataType::Timestamp]);
+    let mut builder = SegmentBuilder::new(2, Some(1));
     let mut encoded = builder.push(batch.slice(0..1000)).unwrap();
     encoded.extend(builder.push(batch.slice(1000..row_count)).unwrap());
     encoded.extend(builder.finish().unwrap());

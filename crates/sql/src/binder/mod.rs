@@ -22,7 +22,7 @@ mod key_rewrites;
 mod literal;
 mod local_scope;
 mod modification;
-mod naming;
+pub(crate) mod naming;
 mod node_list;
 mod optimization_barrier;
 mod overlaps;

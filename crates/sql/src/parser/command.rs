@@ -10,6 +10,7 @@ use super::{
     ParseResult, ParsedStatement, Syntax, consume_any_words, consume_words, is_at_statement_end,
     parse_name, parse_option_value, parse_optional_list,
 };
+use crate::binder::naming::get_unqualified_name;
 use crate::{IsolationLevel, Statement, TransactionModes};
 
 impl ParsedStatement {
@@ -68,21 +69,30 @@ pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement
         parse_maintenance_clauses(parser)?;
         Statement::Analyze
     } else if consume_words(parser, "vacuum") {
-        Statement::Vacuum { is_analyze: parse_maintenance_clauses(parser)? }
+        parse_maintenance_clauses(parser)?
     } else {
         return Ok(parse_access_statement(parser)?.map(Statement::Access));
     }))
 }
 
-/// Skips the options and tables of `ANALYZE` or `VACUUM`. Returns whether `ANALYZE` is an option.
-fn parse_maintenance_clauses(parser: &mut Parser) -> ParseResult<bool> {
-    let options = parse_optional_list(parser, parse_name)?;
-    while consume_any_words(parser, &["full", "freeze", "verbose"]) {}
-    let is_analyze = consume_words(parser, "analyze") || options.contains(&"analyze".into());
-    if !is_at_statement_end(parser) {
-        parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
+/// Parses the options and tables of `ANALYZE` or `VACUUM`, and returns them as a `VACUUM`.
+fn parse_maintenance_clauses(parser: &mut Parser) -> ParseResult<Statement> {
+    let mut options = parse_optional_list(parser, parse_name)?;
+    let keywords = ["full", "freeze", "verbose", "analyze"];
+    while let Some(keyword) = keywords.into_iter().find(|keyword| consume_words(parser, keyword)) {
+        options.push(keyword.into());
     }
-    Ok(is_analyze)
+    let mut names = Vec::new();
+    if !is_at_statement_end(parser) {
+        names = parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
+    }
+    let has_option = |name: &str| options.iter().any(|option| option == name);
+    let erased_tables = has_option("full")
+        .then(|| names.iter().map(get_unqualified_name).collect::<Result<_, Error>>());
+    Ok(Statement::Vacuum {
+        is_analyze: has_option("analyze"),
+        erased_tables: erased_tables.transpose()?,
+    })
 }
 
 fn parse_transaction_modes(parser: &mut Parser) -> ParseResult<TransactionModes> {

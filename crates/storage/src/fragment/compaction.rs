@@ -1,13 +1,15 @@
 //! Merging of adjacent parts: it coalesces small inserts, flushes them and compacts segments.
 //!
-//! A merged segment has only live rows, and records their ids. A part in memory has consecutive ids,
-//! so there a deleted row between two live ones is overwritten with the previous live row.
+//! A merged segment has only live rows, sorted by time, and records their ids. A part in memory has
+//! consecutive ids, so there a deleted row between two live ones is overwritten with the previous one.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use cutwise_runtime::{MemoryBudget, Reservation};
-use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT, Segment, SegmentEncoder};
+use cutwise_segment::{
+    Part, PartRows, SEGMENT_ROW_COUNT, Segment, SegmentEncoder, find_key_order, find_time_order,
+};
 use cutwise_types::{Batch, Result};
 use roaring::RoaringBitmap;
 
@@ -121,15 +123,30 @@ pub(crate) enum MergedPart {
 /// [`plan_merge`] no longer returns these parts.
 pub(crate) fn merge_parts(
     parts: &[StoredPart],
+    time_column: Option<usize>,
     memory: &MemoryBudget,
 ) -> Result<Option<MergedPart>> {
     let column_count = parts.iter().map(|stored| count_columns(&stored.part)).max().unwrap_or(0);
     let mut row_ids = Vec::new();
     for StoredPart { part, .. } in parts {
-        let offsets = part.list_live_offsets().into_iter();
-        row_ids.extend(offsets.map(|offset| part.first_row_id + u64::from(offset)));
+        let mut deleted = part.deleted.iter().flat_map(|rows| rows.iter()).peekable();
+        let rows = (0..).zip(part.list_row_ids(0..part.row_count()));
+        row_ids.extend(rows.filter(|(row, _)| deleted.next_if_eq(row).is_none()).map(|row| row.1));
     }
-    let id_count = row_ids.last().map_or(0, |last| last + 1 - row_ids[0]) as usize;
+    let (Some(&first_row_id), Some(&last_row_id)) = (row_ids.iter().min(), row_ids.iter().max())
+    else {
+        return Ok(None);
+    };
+    let id_count = (last_row_id + 1 - first_row_id) as usize;
+    // A smaller output may stay in memory.
+    let order = match time_column.filter(|_| id_count >= FLUSH_ROW_COUNT) {
+        Some(index) => merge_column(parts, index, usize::MAX, &mut memory.create_reservation())?
+            .and_then(|times| find_time_order(&times.columns[0])),
+        None => find_key_order(&row_ids),
+    };
+    if let Some(order) = &order {
+        row_ids = order.iter().map(|&row| row_ids[row as usize]).collect();
+    }
     let (mut columns, mut byte_count, mut encoder) = (Vec::new(), 0, None);
     for index in 0..column_count {
         let mut reservation = memory.create_reservation();
@@ -138,6 +155,9 @@ pub(crate) fn merge_parts(
         else {
             return Ok(None);
         };
+        if let Some(order) = &order {
+            rows = rows.take(order);
+        }
         if encoder.is_none() {
             byte_count += rows.count_referenced_bytes();
             if id_count >= FLUSH_ROW_COUNT || byte_count >= FLUSH_BYTES {
@@ -149,7 +169,6 @@ pub(crate) fn merge_parts(
             columns.drain(..).for_each(|column| encoder.add_column(&column));
         }
     }
-    let first_row_id = row_ids.first().copied().unwrap_or(0);
     if let Some(encoder) = encoder {
         return Ok(Some(MergedPart::Segment { first_row_id, bytes: encoder.finish() }));
     }
@@ -217,7 +236,7 @@ impl MergedRows {
 mod tests {
     use std::collections::BTreeSet;
 
-    use cutwise_types::Value;
+    use cutwise_types::{Value, mix_bits};
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
@@ -227,16 +246,22 @@ mod tests {
     use crate::fragment::packed_ids::PackedIds;
     use crate::fragment::row_ids::RowIdSet;
 
-    /// Appends rows whose only value is their row id.
+    /// Appends rows that have their row id and a time, which is often tied, and sometimes late or NULL.
     fn append_rows(table: &mut Table, row_count: u64) -> Range<u64> {
         let row_ids = table.next_row_id..table.next_row_id + row_count;
-        let rows: Vec<_> = row_ids.clone().map(|id| [Value::Integer(id as i64)]).collect();
-        table.append_rows(0, ResolvedRows::Present(PartRows::Memory(Batch::from_rows(1, &rows))));
+        let create_time = |id: u64| match mix_bits(id) % 100 {
+            0 => Value::Null,
+            1..4 => Value::Integer((mix_bits(id) % (id + 1) / 50) as i64),
+            _ => Value::Integer(id as i64 / 50),
+        };
+        let rows =
+            Vec::from_iter(row_ids.clone().map(|id| [Value::Integer(id as i64), create_time(id)]));
+        table.append_rows(0, ResolvedRows::Present(PartRows::Memory(Batch::from_rows(2, &rows))));
         row_ids
     }
 
     fn merge_into_part(parts: &[StoredPart]) -> StoredPart {
-        match merge_parts(parts, &MemoryBudget::unlimited()).unwrap().unwrap() {
+        match merge_parts(parts, Some(1), &MemoryBudget::unlimited()).unwrap().unwrap() {
             MergedPart::Memory(stored) => stored,
             MergedPart::Segment { first_row_id, bytes } => create_segment_part(first_row_id, bytes),
         }
@@ -251,10 +276,9 @@ mod tests {
         let mut row_ids = BTreeSet::new();
         for StoredPart { part, .. } in &table.parts {
             let batch = part.read(&[0], 0..part.row_count()).unwrap();
-            for row in
-                (0..part.row_count()).filter(|&row| part.count_deleted_rows(row..row + 1) == 0)
+            let rows = part.list_row_ids(0..part.row_count()).enumerate();
+            for (row, row_id) in rows.filter(|&(row, _)| part.count_deleted_rows(row..row + 1) == 0)
             {
-                let row_id = part.get_row_id(row);
                 assert_eq!(batch.get_row(row), [Value::Integer(row_id as i64)]);
                 row_ids.insert(row_id);
             }
@@ -312,7 +336,7 @@ mod tests {
         for (row_count, limit_bytes) in [(17, usize::MAX), (3, 96 << 20)] {
             let (table, memory) = (create_text_table(row_count), MemoryBudget::new(limit_bytes));
             assert_eq!(plan_merge(&table, &memory), Some(0..4));
-            assert!(merge_parts(&table.parts, &memory).unwrap().is_none());
+            assert!(merge_parts(&table.parts, None, &memory).unwrap().is_none());
             assert_eq!(plan_merge(&table, &memory), None);
         }
     }
@@ -322,7 +346,7 @@ mod tests {
     fn known_bug_rewrite_of_one_segment_decodes_a_whole_column() {
         let (mut table, memory) = (create_text_table(9), MemoryBudget::new(3 << 20));
         table.delete_rows(&RowIdSet::from_span(0..5, None));
-        merge_parts(&table.parts[..1], &memory).unwrap().unwrap();
+        merge_parts(&table.parts[..1], None, &memory).unwrap().unwrap();
         let decoded_bytes = get_decoded_bytes(&table.parts[0].part);
         assert!(decoded_bytes <= memory.get_limit_bytes(), "the rewrite exceeds the memory limit");
     }
@@ -335,6 +359,12 @@ mod tests {
         for probability in [0.0005, 0.1, 0.0005, 0.5, 0.9, 0.01, 0.99] {
             let compacted = compact_parts(&table.parts);
             assert_eq!(compacted.part.row_count(), expected.len());
+            if let PartRows::Segment(segment) = &compacted.part.rows {
+                let times = segment.read(&[1], 0..expected.len()).unwrap();
+                assert!(
+                    segment.has_ordered_blocks(1) && find_time_order(&times.columns[0]).is_none()
+                );
+            }
             let deleted = expected.extract_if(.., |_| random.random_bool(probability));
             let deleted: RowIdSet = deleted.map(|id| id..id + 1).collect();
             assert_eq!(PackedIds::from_set(&deleted).unpack_ids().unwrap(), deleted);
@@ -350,6 +380,10 @@ mod tests {
             assert_eq!(read_checked_row_ids(&table), expected);
             let view = table.create_snapshot().select_row_range(70_000..130_000);
             assert!(view.list_live_row_ids().iter().eq(expected.range(70_000..130_000).copied()));
+            let (rows, row_ids) =
+                table.parts[0].part.read_in_id_order(&[0], 70_000..130_000, false).unwrap();
+            assert!(row_ids.iter().eq(expected.range(70_000..130_000)));
+            assert!(rows.columns[0].iter().eq(row_ids.iter().map(|&id| Value::Integer(id as i64))));
         }
     }
 

@@ -132,7 +132,7 @@ impl PartImage {
         let StoredPart { ref part, erased_row_count } = *stored;
         let (rows, deleted) = match RowsReference::from_rows(&part.rows) {
             // The live row ids must be known even if the segment is lost.
-            RowsReference::Segment { id, .. } if part.get_row_offsets().is_some() => {
+            RowsReference::Segment { id, .. } if !part.has_consecutive_row_ids() => {
                 (RowsReference::SparseSegment { id, live_offsets: part.list_live_offsets() }, None)
             }
             rows => (rows, part.deleted.clone()),

@@ -98,6 +98,13 @@ impl Table {
         self.parts.partition_point(|stored| get_span(&stored.part).end <= row_id)
     }
 
+    /// Returns the parts that start in `row_ids`.
+    pub fn list_parts_in(&self, row_ids: Range<u64>) -> Vec<StoredPart> {
+        let [start, end] = [row_ids.start, row_ids.end]
+            .map(|row_id| self.parts.partition_point(|stored| stored.part.first_row_id < row_id));
+        self.parts[start..end].to_vec()
+    }
+
     pub fn append_rows(&mut self, incarnation: u64, rows: ResolvedRows) {
         let first_row_id = self.next_row_id.max(incarnation << ROW_COUNTER_BITS);
         match rows {

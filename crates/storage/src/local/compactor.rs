@@ -1,6 +1,7 @@
 //! The task that merges the parts of a copy and reclaims dropped tables.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use cutwise_types::{NodeId, Result, TableId};
 use tokio::time::Instant;
 
 use super::LocalCopy;
+use super::rewrites::RewritePlanner;
 use super::scrubber::discard_corrupted_segments;
 use super::segment_files::WriteFile;
 use super::state::CopyState;
@@ -30,13 +32,22 @@ const MAX_INLINE_ROW_COUNT: usize = 2048;
 
 enum Work {
     Reclaim(TableId),
-    Merge(MergeKind, TableId, Vec<StoredPart>),
+    /// Has the ids that the inputs span.
+    Merge(MergeKind, TableId, Range<u64>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum MergeKind {
     Regular,
     Shrink,
+    Rewrite,
+}
+
+impl Work {
+    fn from_parts(kind: MergeKind, table: TableId, parts: &[StoredPart]) -> Self {
+        let end = parts[parts.len() - 1].part.next_row_id();
+        Self::Merge(kind, table, parts[0].part.first_row_id..end)
+    }
 }
 
 struct Planner {
@@ -45,6 +56,9 @@ struct Planner {
     /// When the merges that have failed may run again.
     retry_times: BTreeMap<(MergeKind, TableId), Instant>,
     shrink_time: Instant,
+    rewrites: RewritePlanner,
+    /// The version of the configuration at the last poll.
+    catalog_version: Option<u64>,
     memory: cutwise_runtime::MemoryBudget,
 }
 
@@ -53,6 +67,8 @@ pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
         compact_tables: BTreeMap::new(),
         retry_times: BTreeMap::new(),
         shrink_time: Instant::now() + SHRINK_INTERVAL,
+        rewrites: RewritePlanner::new(),
+        catalog_version: None,
         memory: context.mesh.open_memory_account(),
     };
     loop {
@@ -60,7 +76,9 @@ pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
             Work::Reclaim(table) => copy.update_state(|state| {
                 state.replace_table(table, state.fragment.get_table(table).create_tombstone())
             }),
-            Work::Merge(kind, table, parts) => {
+            Work::Merge(kind, table, row_ids) => {
+                let _guard = copy.merge_lock.lock().await;
+                let parts = copy.read_state().fragment.get_table(table).list_parts_in(row_ids);
                 let start_time = Instant::now();
                 if let Err(error) = run_merge(&context, &copy, table, parts).await {
                     tracing::warn!(%error, "cannot compact a table");
@@ -89,7 +107,24 @@ impl Planner {
             work = self.find_shrink(state, remainder.unwrap_or(u64::MAX));
             self.shrink_time = if work.is_some() { now } else { now + SHRINK_INTERVAL };
         }
-        let poll_time = self.retry_times.values().copied().fold(self.shrink_time, Instant::min);
+        if self.catalog_version.replace(configuration.version) != Some(configuration.version) {
+            self.rewrites.schedule_check();
+        }
+        let may_rewrite = remainder.is_none()
+            && self.retry_times.keys().all(|(kind, _)| *kind != MergeKind::Rewrite);
+        if work.is_none() && may_rewrite {
+            work =
+                self.rewrites.find_rewrite(&configuration, &state.fragment).map(|(id, index)| {
+                    Work::from_parts(
+                        MergeKind::Rewrite,
+                        id,
+                        &state.fragment.tables[&id].parts[index..=index],
+                    )
+                });
+        }
+        let times = self.retry_times.values().copied();
+        let times = times.chain(self.rewrites.check_time.filter(|_| may_rewrite));
+        let poll_time = times.fold(self.shrink_time, Instant::min);
         work.map_or(Readiness::PendingUntil(poll_time), Readiness::Ready)
     }
 
@@ -101,11 +136,12 @@ impl Planner {
             {
                 return None;
             }
+            self.rewrites.schedule_check();
             let run = plan_merge(table, &self.memory);
             if run.is_none() {
                 self.compact_tables.insert(id, Arc::downgrade(table));
             }
-            Some(Work::Merge(MergeKind::Regular, id, table.parts[run?].to_vec()))
+            Some(Work::from_parts(MergeKind::Regular, id, &table.parts[run?]))
         })
     }
 
@@ -114,18 +150,20 @@ impl Planner {
         let mut due_tables =
             tables.filter(|(id, _)| !self.retry_times.contains_key(&(MergeKind::Shrink, **id)));
         due_tables.find_map(|(&id, table)| {
-            let stored = table.parts[plan_shrink(table, max_bytes)?].clone();
-            Some(Work::Merge(MergeKind::Shrink, id, vec![stored]))
+            let index = plan_shrink(table, max_bytes)?;
+            Some(Work::from_parts(MergeKind::Shrink, id, &table.parts[index..=index]))
         })
     }
 }
 
-async fn run_merge(
+/// Returns whether the output has replaced `parts`. The caller holds [`LocalCopy::merge_lock`].
+pub(crate) async fn run_merge(
     context: &Context,
     copy: &LocalCopy,
     table: TableId,
     parts: Vec<StoredPart>,
-) -> Result<()> {
+) -> Result<bool> {
+    let time_column = context.get_configuration().find_time_column(table);
     let has_segment_input =
         parts.iter().any(|stored| matches!(stored.part.rows, PartRows::Segment(_)));
     let is_rewrite = has_segment_input && parts.len() == 1;
@@ -136,11 +174,12 @@ async fn run_merge(
         !has_segment_input && row_count <= MAX_INLINE_ROW_COUNT && byte_count <= MAX_INLINE_BYTES;
     let merge_guard = if has_segment_input { Some(context.merge_lock.lock().await) } else { None };
     let memory = context.mesh.open_memory_account();
-    let merged = run_compute_unless(is_inline, move || merge_parts(&parts, &memory)).await?;
+    let merged =
+        run_compute_unless(is_inline, move || merge_parts(&parts, time_column, &memory)).await?;
     drop(merge_guard);
     let mut held_segment = None;
     let merged = match merged {
-        None => return Ok(()),
+        None => return Ok(false),
         Some(MergedPart::Memory(stored)) => stored,
         Some(MergedPart::Segment { first_row_id, bytes }) => {
             let write_file: WriteFile =
@@ -160,14 +199,14 @@ async fn run_merge(
             StoredPart { part: Part { first_row_id, rows, deleted: None }, erased_row_count: 0 }
         }
     };
-    copy.update_state(|state| {
+    Ok(copy.update_state(|state| {
         // This fails only if the table changed meanwhile, and then the next plan differs.
-        state.fragment.get_table_mut(table).install_part(merged);
+        let is_installed = state.fragment.get_table_mut(table).install_part(merged);
         if has_segment_input || held_segment.is_some() {
             state.log.request_checkpoint();
         }
-    });
-    Ok(())
+        is_installed
+    }))
 }
 
 fn list_indexed_columns(stored: &StoredPart) -> Vec<Vec<usize>> {

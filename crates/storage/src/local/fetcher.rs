@@ -352,14 +352,9 @@ fn create_slice_image(stored: &StoredPart, row_ids: Range<u64>) -> Result<PartIm
 /// Returns the rows of `stored` in `row_ids`, with the deleted ones whose values it still has.
 fn slice_part(stored: &StoredPart, row_ids: Range<u64>) -> Result<StoredPart> {
     let part = &stored.part;
-    let rows = part.count_rows_before(row_ids.start)..part.count_rows_before(row_ids.end);
     let columns: Vec<usize> = (0..count_columns(part)).collect();
-    let mut batch = part.read(&columns, rows.clone())?;
-    let mut row_ids = Vec::from_iter(part.list_row_ids(rows.clone()));
-    if let Some(live_rows) = part.find_live_rows(rows).filter(|_| stored.erased_row_count > 0) {
-        batch = batch.take(&live_rows);
-        row_ids = live_rows.iter().map(|&row| row_ids[row as usize]).collect();
-    }
+    let (batch, row_ids) =
+        part.read_in_id_order(&columns, row_ids, stored.erased_row_count == 0)?;
     Ok(MergedRows { batch, row_ids }.fill_gaps())
 }
 

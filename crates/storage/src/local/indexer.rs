@@ -24,8 +24,8 @@ pub(crate) async fn run_indexer(context: Arc<Context>, copy: Arc<LocalCopy>) {
         let previously_checked = std::mem::take(&mut checked);
         for (&table_id, table) in tables.iter() {
             // Only the home checks primary keys.
-            let primary_key =
-                configuration.primary_keys.get(&table_id).filter(|_| copy.home == context.node);
+            let schema = configuration.schemas.get(&table_id).filter(|_| copy.home == context.node);
+            let primary_key = schema.map(|schema| &schema.primary_key);
             for segment in table.list_segments() {
                 let mut requests = segment.take_index_requests();
                 if let Some(columns) = primary_key

@@ -12,7 +12,7 @@ use cutwise_types::{NodeId, Position, Result, SqlState};
 
 use super::index_files::{load_index, parse_index_name};
 use super::log_format::{
-    Integrity, Record, decode_records, get_log_name, has_records_after_damage,
+    FORMAT_VERSION, Integrity, Record, decode_records, get_log_name, has_records_after_damage,
 };
 use super::segment_files::{get_segment_name, is_segment_name};
 use super::state::{CopyState, Role};
@@ -33,6 +33,8 @@ pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) ->
     if !is_seed && let Err(error) = segment_names.iter().try_for_each(|name| disk.sync_file(name)) {
         tracing::warn!(%error, "cannot sync a segment");
     }
+    // An earlier release must refuse the log before that names a segment which it cannot read.
+    let has_current_format = matches!(records.first(), Some(Record::Version(FORMAT_VERSION)));
     let has_condition = records.iter().any(|record| matches!(record, Record::Condition(_)));
     replay_records(state, records)?;
     let has_discarded_entries = discard_incomplete_entries(state);
@@ -47,6 +49,7 @@ pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) ->
     // failed, which a second sync would not report. So the log is written again.
     if is_intact
         && has_checkpoint
+        && has_current_format
         && !has_discarded_entries
         && (is_seed || disk.replace_file(&name, &content).is_ok())
     {
@@ -187,7 +190,7 @@ mod tests {
             assert!(table.has_valid_layout());
             let memory = cutwise_runtime::MemoryBudget::unlimited();
             plan_merge(table, &memory)
-                .map(|run| merge_parts(&table.parts[run], &memory))
+                .map(|run| merge_parts(&table.parts[run], None, &memory))
                 .transpose()?;
         }
         Ok(())

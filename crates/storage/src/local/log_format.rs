@@ -14,7 +14,7 @@ use crate::fragment::image::FragmentImage;
 use crate::fragment::lineage::Lineage;
 use crate::fragment::packed_ids::PackedIds;
 
-const FORMAT_VERSION: u32 = 2;
+pub(super) const FORMAT_VERSION: u32 = 3;
 /// The length, the checksum, the tag and a variable-length integer.
 const MAX_CONFIRMATION_BYTES: usize = 19;
 
@@ -169,7 +169,7 @@ mod tests {
         let error = decode_records("fragment-3.log", &log).err().unwrap();
         assert_eq!(
             error.message,
-            "cannot read fragment-3.log: its format version is 9, expected 1 to 2"
+            "cannot read fragment-3.log: its format version is 9, expected 1 to 3"
         );
     }
 }

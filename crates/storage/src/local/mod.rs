@@ -9,6 +9,7 @@ pub(crate) mod indexer;
 pub(crate) mod loader;
 pub(crate) mod log_format;
 pub(crate) mod log_writer;
+mod rewrites;
 pub(crate) mod scrubber;
 pub(crate) mod segment_files;
 pub(crate) mod sources;
@@ -34,6 +35,8 @@ pub(crate) struct LocalCopy {
     /// On the home, the last position that a witness has recorded for a write. It is locked during a
     /// report, so that concurrent writes share the next one.
     pub witnessed_position: tokio::sync::Mutex<Position>,
+    /// Held from the choice of the inputs of a merge until its output has replaced them.
+    pub merge_lock: tokio::sync::Mutex<()>,
     state: Monitor<CopyState>,
 }
 
@@ -46,6 +49,7 @@ impl LocalCopy {
             id_sets: IdSets::default(),
             fences: Monitor::new(fences),
             witnessed_position: Default::default(),
+            merge_lock: Default::default(),
             state: Monitor::new(state),
         }
     }

@@ -37,8 +37,13 @@ pub(crate) fn get_segment_name(home: NodeId, id: SegmentId) -> String {
 }
 
 pub(crate) fn is_segment_name(home: NodeId, name: &str) -> bool {
-    let hash = name.split(['-', '.']).nth(2).and_then(|hash| u128::from_str_radix(hash, 16).ok());
-    hash.is_some_and(|hash| name == get_segment_name(home, SegmentId(hash)))
+    parse_segment_id(home, name).is_some_and(|id| name == get_segment_name(home, id))
+}
+
+/// Returns the segment of `home` to which the file `name` belongs, if any.
+fn parse_segment_id(home: NodeId, name: &str) -> Option<SegmentId> {
+    let id = SegmentId(u128::from_str_radix(name.split(['-', '.']).nth(2)?, 16).ok()?);
+    (name == get_segment_name(home, id) || parse_index_name(home, name).is_some()).then_some(id)
 }
 
 /// Writes an encoded segment, and returns it backed by its file. Blocking.
@@ -188,8 +193,28 @@ impl SegmentFiles {
             .collect()
     }
 
-    pub fn has_unused(&self, used_ids: &BTreeSet<SegmentId>) -> bool {
-        self.registry.lock().values().any(|segment| is_unused(segment, used_ids))
+    pub fn list_unused(&self, used_ids: &BTreeSet<SegmentId>) -> Vec<SegmentId> {
+        let registry = self.registry.lock();
+        registry
+            .values()
+            .filter(|segment| is_unused(segment, used_ids))
+            .map(|segment| segment.id())
+            .collect()
+    }
+
+    /// Removes the files of the segments that are not registered, such as damaged ones.
+    pub async fn remove_unregistered_files(&self, guard: OwnedMutexGuard<()>) -> Result<()> {
+        let files = self.clone();
+        run_blocking(move || {
+            let _guard = guard;
+            let mut names = files.disk.list_files()?;
+            names.retain(|name| {
+                parse_segment_id(files.home, name)
+                    .is_some_and(|id| files.hold_segment(id).is_none())
+            });
+            names.iter().try_for_each(|name| files.disk.remove_file(name))
+        })
+        .await
     }
 
     pub async fn remove_files(&self, ids: Vec<SegmentId>, guard: OwnedMutexGuard<()>) {

@@ -186,19 +186,25 @@ async fn discard_obsolete_rows(context: &Context, copy: &LocalCopy) {
             continue;
         }
         sleep(OBSOLETE_CHECK_INTERVAL).await;
-        let position = copy.read_state().fragment.position;
-        let is_obsolete = inspect_replacements(context, copy.home, position).await.is_finished
-            && compare_with_successor(context, copy).await.is_ok();
-        if is_obsolete {
-            compared_position = position;
-        }
-        copy.update_state(|state| {
-            if is_obsolete && state.fragment.position == position && has_former_rows(state) {
-                state.fragment = state.fragment.strip_rows();
-                state.log.request_checkpoint();
-            }
-        });
+        compared_position = free_obsolete_rows(context, copy).await.unwrap_or(compared_position);
     }
+}
+
+/// Frees the rows of a former candidate, and returns its position, if other copies have replaced it.
+pub(crate) async fn free_obsolete_rows(context: &Context, copy: &LocalCopy) -> Option<Position> {
+    let position = copy.read_state().fragment.position;
+    let is_obsolete = inspect_replacements(context, copy.home, position).await.is_finished
+        && compare_with_successor(context, copy).await.is_ok();
+    copy.update_state(|state| {
+        if is_obsolete
+            && state.fragment.position == position
+            && has_former_rows(context, copy.home, state)
+        {
+            state.fragment = state.fragment.strip_rows();
+            state.log.request_checkpoint();
+        }
+    });
+    is_obsolete.then_some(position)
 }
 
 /// Fails if this node is a former candidate, and too few other copies have its rows.
@@ -221,7 +227,7 @@ pub(crate) async fn check_former_copy(context: &Context, copy: &LocalCopy) -> Re
     Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
 }
 
-fn is_former_candidate(context: &Context, home: NodeId) -> bool {
+pub(crate) fn is_former_candidate(context: &Context, home: NodeId) -> bool {
     !context.get_configuration().get_candidates(home).contains(&context.node)
 }
 

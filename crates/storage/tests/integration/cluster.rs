@@ -142,7 +142,7 @@ impl Cluster {
                 candidates: Arc::new((0..node_count).map(list_candidates).collect()),
                 seals: BTreeMap::new(),
                 tables: [(TABLE, None), (OTHER_TABLE, None)].into(),
-                primary_keys: BTreeMap::new(),
+                schemas: BTreeMap::new(),
                 next_table_id: TableId(3),
             },
             has_quorum: true,

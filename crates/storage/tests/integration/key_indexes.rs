@@ -12,10 +12,13 @@ use crate::cluster::*;
 const KEY_COLUMNS: [usize; 1] = [1];
 const LOAD_ROW_COUNT: i64 = 40_000;
 
+fn create_keyed_schema() -> Arc<TableSchema> {
+    Arc::new(TableSchema { primary_key: KEY_COLUMNS.into(), ..(*create_schema(TABLE)).clone() })
+}
+
 async fn insert_rows(cluster: &Cluster, ids: Range<i64>) -> Result<()> {
-    let schema = TableSchema { primary_key: KEY_COLUMNS.into(), ..(*create_schema(TABLE)).clone() };
     let mut guard = cluster.get_store(HOME).begin_write().await?;
-    guard.insert_rows(&Arc::new(schema), create_batch(ids));
+    guard.insert_rows(&create_keyed_schema(), create_batch(ids));
     guard.append().await?.wait_for_acknowledgement().await
 }
 
@@ -61,7 +64,7 @@ async fn index_follows_its_segment_through_load_restart_and_compaction() {
 #[tokio::test(start_paused = true)]
 async fn missing_or_damaged_index_is_built_in_the_background() {
     let mut cluster = Cluster::new(2);
-    cluster.configuration.primary_keys.insert(TABLE, KEY_COLUMNS.into());
+    cluster.configuration.schemas.insert(TABLE, create_keyed_schema());
     [HOME, FIRST].into_iter().for_each(|node| cluster.seed_copy(node, 0..LOAD_ROW_COUNT));
     assert!(list_index_files(&cluster).is_empty(), "the seeder's key is ordered");
     cluster.start_stopped_nodes().await;

@@ -9,4 +9,5 @@ mod lost_rows;
 mod membership;
 mod pins;
 mod recovery;
+mod rewrites;
 mod writes;

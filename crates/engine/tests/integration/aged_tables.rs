@@ -1,0 +1,112 @@
+//! A table with late, updated and deleted rows answers like a twin that has no time column, and so
+//! is neither sorted nor summarized.
+
+use std::time::Duration;
+
+use cutwise_engine::TestCluster;
+use cutwise_segment::PartRows;
+use cutwise_storage::{Disk, MemoryDisk};
+use cutwise_types::NodeId;
+use tokio::time::sleep;
+
+use crate::harness::build_ring;
+
+const HOME: NodeId = NodeId(1);
+const SCHEMA: &str = "
+    CREATE TABLE readings (id BIGINT PRIMARY KEY, meter BIGINT, at TIMESTAMP, kwh DECIMAL(9, 3),
+        volts FLOAT8) WITH (nodes = 's001');
+    CREATE TABLE twin (id BIGINT, meter BIGINT, minute BIGINT, kwh DECIMAL(9, 3), volts FLOAT8)
+        WITH (nodes = 's001')";
+const TIME: &str = "TIMESTAMP '2025-01-01' + minute * INTERVAL '1 minute'";
+const INSERTED_ROW_COUNT: u32 = 1500;
+const QUERIES: [&str; 8] = [
+    "SELECT count(*), count(at), sum(id * meter), min(at), max(at) FROM {}",
+    "SELECT meter, count(*), sum(kwh), avg(volts), min(volts), max(at) FROM {} GROUP BY 1 ORDER BY 1",
+    "SELECT at::date, count(kwh), max(kwh), sum(volts) FROM {} GROUP BY 1 ORDER BY 1",
+    "SELECT meter % 3, sum(kwh) FROM {} WHERE at >= '2025-01-02 03:00' AND at < '2025-01-06' GROUP BY 1 ORDER BY 1",
+    "SELECT date_trunc('hour', at), sum(kwh), avg(volts) FROM {} GROUP BY 1 ORDER BY 1",
+    "SELECT id, at, kwh, volts FROM {} WHERE meter = 7000 ORDER BY id",
+    "SELECT id, volts FROM {} WHERE at BETWEEN '2025-01-03 10:00' AND '2025-01-03 10:20' ORDER BY id",
+    "SELECT meter, count(DISTINCT at::date), stddev(volts) FROM {} GROUP BY 1 ORDER BY 1",
+];
+
+async fn run_on_home(cluster: &TestCluster, statement: &str) -> Vec<String> {
+    let result = cluster.run_sql(HOME, statement).await;
+    result.unwrap_or_else(|error| panic!("{statement}: {error}")).format_rows()
+}
+
+/// A row in 50 is up to three days late, and a row in 500 has no time. Times are tied.
+async fn insert_rows(cluster: &TestCluster, first_id: u32) {
+    let rows = format!(
+        "(SELECT i, nullif(i * 7 % 53, 52) * 1000 AS meter,
+            CASE WHEN i % 500 > 0 THEN (i - CASE WHEN i % 50 = 1 THEN i * i % 40000 ELSE 0 END) / 50 * 5 END AS minute,
+            nullif(i * i % 997, 4) / 1000.0 AS kwh, nullif(i % 101, 3)::float8 / 7 + 220 AS volts
+        FROM generate_series({first_id}::bigint, {first_id} + {INSERTED_ROW_COUNT} - 1) i) r"
+    );
+    let statement = format!(
+        "INSERT INTO readings SELECT i, meter, {TIME}, kwh, volts FROM {rows};
+         INSERT INTO twin SELECT * FROM {rows}"
+    );
+    run_on_home(cluster, &statement).await;
+}
+
+async fn change_rows(cluster: &TestCluster, seed: u32) {
+    for table in ["readings", "twin"] {
+        let statement = format!(
+            "UPDATE {table} SET kwh = kwh + 1 WHERE id % 1013 = {seed};
+             DELETE FROM {table} WHERE id % 1511 = {seed} OR id / 40 = {seed} * 30"
+        );
+        run_on_home(cluster, &statement).await;
+    }
+}
+
+async fn compare_tables(cluster: &TestCluster, node: NodeId) {
+    let twin = format!("(SELECT id, meter, {TIME} AS at, kwh, volts FROM twin) t");
+    for query in QUERIES {
+        let mut answers = Vec::new();
+        for table in ["readings", &twin] {
+            let result = cluster.run_sql(node, &query.replace("{}", table)).await;
+            answers.push(result.unwrap().format_rows());
+        }
+        assert!(!answers[1].is_empty() && answers[0] == answers[1], "{query}");
+    }
+}
+
+fn remove_segment_files(disk: &MemoryDisk) {
+    let names = disk.list_files().unwrap();
+    let segment_names = names.iter().filter(|name| name.ends_with(".segment"));
+    segment_names.for_each(|name| disk.remove_file(name).unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn sorted_segments_keep_every_answer_through_changes_failover_and_repair() {
+    let cluster = TestCluster::start(build_ring(), SCHEMA, 1).await.unwrap();
+    for step in 0..72 {
+        insert_rows(&cluster, step * INSERTED_ROW_COUNT).await;
+        if step % 12 == 5 {
+            change_rows(&cluster, step).await;
+        }
+    }
+    sleep(Duration::from_secs(10)).await;
+    let node = cluster.get_node(HOME).unwrap();
+    let table = node.catalog.get_snapshot().get_table("readings").unwrap().id;
+    let parts = node.store.get_local_snapshot(HOME, table).unwrap().parts;
+    let largest = parts.iter().max_by_key(|part| part.row_count()).unwrap();
+    assert!(!largest.has_ascending_row_ids() && largest.deleted.is_none(), "{largest:?}");
+    assert!(matches!(&largest.rows, PartRows::Segment(segment) if segment.has_ordered_blocks(2)));
+    drop(node);
+    compare_tables(&cluster, HOME).await;
+
+    change_rows(&cluster, 3).await;
+    compare_tables(&cluster, HOME).await;
+    let error = cluster.run_sql(HOME, "INSERT INTO readings (id) VALUES (1051)").await.unwrap_err();
+    assert_eq!(error.state.as_str(), "23505");
+
+    cluster.crash_node(HOME);
+    compare_tables(&cluster, NodeId(3)).await;
+    remove_segment_files(&cluster.get_disk(HOME));
+    cluster.start_node(HOME).await.unwrap();
+    sleep(Duration::from_secs(120)).await;
+    change_rows(&cluster, 9).await;
+    compare_tables(&cluster, HOME).await;
+}
