@@ -107,6 +107,10 @@ def check_query_details(cluster, page):
     page.locator("#decomposition button", has_text="readings").first.click()
     expect(page.locator("#map .mark")).not_to_have_count(0)
     page.locator("#decomposition [aria-pressed=true]").click()
+    page.click("#show-trace")
+    expect(page.locator("#trace-text")).to_contain_text("Slowest node: s")
+    expect(page.locator("#timeline .activity-computing")).not_to_have_count(0)
+    expect(page.locator("#timeline line")).not_to_have_count(0)
     if path := os.environ.get("CUTWISE_SCREENSHOT"):
         page.mouse.move(0, 0)
         page.screenshot(path=path)

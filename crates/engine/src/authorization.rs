@@ -113,12 +113,13 @@ impl Node {
         let mut queries = self.executor.list_queries();
         if !self.catalog.get_snapshot().is_administrator(role) {
             for query in queries.iter_mut().filter(|query| !query.origin.is_plan_visible) {
-                query.planned = None;
+                (query.planned, query.recorder) = (None, None);
                 // An overflow in a row that a view omits causes another attempt.
                 (query.measurements.attempt_count, query.measurements.rounds) = (0, 0.0);
             }
             for query in queries.iter_mut().filter(|query| *query.origin.role_name != *role) {
-                (query.origin.sql, query.planned) = (REDACTED_TEXT.into(), None);
+                query.origin.sql = REDACTED_TEXT.into();
+                (query.planned, query.recorder) = (None, None);
                 if let Some(Err(error)) = &mut query.outcome {
                     error.message = REDACTED_TEXT.into();
                 }

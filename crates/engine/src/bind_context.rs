@@ -25,7 +25,8 @@ use crate::prepared::PreparedStatements;
 use crate::readable_nodes::NodeSelection;
 use crate::settings::{SCOPE, Settings};
 use crate::system_tables::{
-    CATALOG_FUNCTIONS, build_internal_call, list_objects, read_system_table,
+    CATALOG_FUNCTIONS, build_internal_call, call_trace_function, find_trace_function, list_objects,
+    read_system_table,
 };
 
 /// Owns its data, so that binding can run on another thread.
@@ -201,6 +202,18 @@ impl BindContext for SessionContext {
         let mut context = LocalContext::new(node.get_id(), node.get_name(), node.resources.clone());
         context.is_cancelled = cutwise_runtime::get_cancellation_flag();
         Ok(execute_local(plan, &context)?.batch)
+    }
+
+    fn is_system_function(&self, name: &str) -> bool {
+        find_trace_function(name).is_some()
+    }
+
+    fn call_system_function(
+        &self,
+        name: &str,
+        arguments: &[cutwise_types::Value],
+    ) -> Result<CatalogRelation> {
+        call_trace_function(self, name, arguments)
     }
 
     fn get_current_node(&self) -> NodeId {

@@ -33,14 +33,22 @@ impl Session {
         let bind = move |statement: &ParsedStatement, context: &SessionContext| {
             cutwise_sql::bind(statement, context, &parameters)
         };
-        let statement = self.run_binder(command, None, bind.clone()).await?;
+        let mut statement = self.run_binder(command, None, bind.clone()).await?;
+        while let Some(id) = self.get_requested_activity().traced_query_id {
+            Box::pin(self.node.gather_trace(id, &self.get_user())).await;
+            statement = self.run_binder(command, None, bind.clone()).await?;
+        }
         self.adopt_routed_binding()?;
-        let filter = *self.requested_activity.lock();
+        let filter = self.get_requested_activity();
         if filter == ActivityFilter::default() {
             return Ok(statement);
         }
         let report = self.gather_activity(filter).await;
         self.run_binder(command, Some(Arc::new(report)), bind).await
+    }
+
+    fn get_requested_activity(&self) -> ActivityFilter {
+        *self.requested_activity.lock()
     }
 
     /// Runs `bind`, and again on a newer catalog if a name is unknown: another node may have

@@ -62,6 +62,17 @@ impl TestCluster {
         configure: impl Fn(&mut NodeConfig) + Send + Sync + 'static,
     ) -> Result<Self> {
         cutwise_runtime::run_inline_on_this_thread();
+        Self::start_threaded(topology, schema_sql, seed, configure).await
+    }
+
+    /// As [`Self::start_with`], but blocking work runs on other threads, unless this thread has
+    /// started a cluster in another way. That needs a real clock, and is not deterministic.
+    pub async fn start_threaded(
+        topology: Topology,
+        schema_sql: &str,
+        seed: u64,
+        configure: impl Fn(&mut NodeConfig) + Send + Sync + 'static,
+    ) -> Result<Self> {
         let role = Role {
             name: Self::USER.into(),
             verifier: create_decoy_verifier(Self::USER, seed),

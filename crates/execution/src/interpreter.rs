@@ -22,8 +22,8 @@ use crate::executor::RankExecutor;
 use crate::program::{QueryProgram, compute_shape};
 use crate::stage::{
     BacklogEntry, CacheMode, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, Profiler,
-    Stage, StageGraph, StageId, StageOutput, StageOutputs, Work, add_cpu_time,
-    get_operator_profiler,
+    Stage, StageGraph, StageId, StageOutput, StageOutputs, Work, get_operator_profiler,
+    update_stage_record,
 };
 
 /// A stage holds at most this share of the node's memory, if its output can be streamed instead.
@@ -195,9 +195,9 @@ impl<'a> Interpreter<'a> {
             if is_last { self.hold_output(stage.id, output).await } else { Ok(output) }
         };
         let output = self.profiler.profile_stage(stage.id, finish_output).await?;
-        if self.program.is_profiled && stage.step.is_none() {
+        if stage.step.is_none() {
             let sent_bytes = channel.count_sent_bytes();
-            self.profiler.update_profile(stage.id, |profile| profile.sent_bytes += sent_bytes);
+            update_stage_record(stage.id, |record| record.sent_bytes += sent_bytes);
         }
         Ok(output)
     }
@@ -284,7 +284,7 @@ impl<'a> Interpreter<'a> {
         match (cpu_time, backlog_entry) {
             (Some(cpu_time), Some(entry)) => entry.record_cpu_time(cpu_time),
             (Some(_), None) => {}
-            (None, _) => self.profiler.update_profile(id, |profile| profile.reused_count += 1),
+            (None, _) => update_stage_record(id, |record| record.reused_count += 1),
         }
         Ok(output)
     }
@@ -323,13 +323,7 @@ impl<'a> Interpreter<'a> {
             max_join_time: self.program.max_join_time,
             ..self.rank.local.clone()
         };
-        if !self.program.is_profiled {
-            return run_compute_unless(is_short, move || work(&context)).await;
-        }
-        let (output, cpu_time) =
-            run_compute_unless(is_short, move || Ok(measure_cpu_time(|| work(&context)))).await?;
-        add_cpu_time(cpu_time);
-        output
+        run_compute_unless(is_short, move || work(&context)).await
     }
 
     /// Runs work for other ranks that this rank's own rows do not wait for.

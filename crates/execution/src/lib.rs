@@ -13,4 +13,4 @@ pub use executor::RankExecutor;
 pub use program::{
     QueryProgram, SizeCheck, SizingProgram, SizingResult, compute_shape, needs_central_tree,
 };
-pub use stage::{CacheMode, StageProfile};
+pub use stage::CacheMode;

@@ -17,11 +17,9 @@ use tokio::time::Instant;
 use crate::mesh_view::ReplicaHosts;
 use crate::outbox::TICK_SECONDS;
 use crate::pins::PinReport;
-use crate::rank::{Origin, RootEvent, RootInput, Traffic, start_rank};
+use crate::rank::{Origin, RootEvent, RootInput, start_rank};
 use crate::wire::Header;
-use crate::{
-    Failure, Fault, JobId, JobNode, JobResult, Priority, Program, Stale, is_binding_valid,
-};
+use crate::{Failure, Fault, JobId, JobNode, JobResult, Program, Stale, is_binding_valid};
 
 /// The share of a lease that the pins may take. The rest allows for clock drift.
 const USABLE_LEASE_SHARE: f64 = 0.9;
@@ -68,7 +66,6 @@ pub struct JobOutput {
     pub logical_seconds: f64,
     pub replica_reads: Vec<(NodeId, Option<Duration>)>,
     pub row_summaries: crate::RowSummaries,
-    pub traffic: Traffic,
 }
 
 /// Aborts the job on every rank when it is dropped, unless the job has succeeded.
@@ -91,10 +88,9 @@ impl Drop for AbortGuard<'_> {
 pub(crate) async fn run_job(
     node: &Arc<JobNode>,
     job: Job<'_>,
-    priority: Priority,
+    id: JobId,
     pins_first: bool,
 ) -> JobResult<JobOutput> {
-    let id = node.job_ids.generate_id(priority);
     let header = job.build_header(node.store.get_max_lease())?;
     let ranks = job.trees[0].list_members();
     if !job.homes.is_subset(&ranks) {
@@ -145,7 +141,7 @@ pub(crate) async fn run_job(
                     end_time = end_time.max(logical_time);
                 }
                 RootEvent::Profiled(profile) => output.profile = Some(profile),
-                RootEvent::Finished(traffic) => (output.traffic, is_finished) = (traffic, true),
+                RootEvent::Finished => is_finished = true,
             },
             () = tokio::time::sleep_until(start_time + lease.unwrap_or_default()),
                 if lease.is_some() && !is_pinned => return Err(Fault::LeaseExpired.into()),

@@ -38,7 +38,7 @@ pub use identifiers::{JobId, JobIdGenerator, Priority};
 pub use load::{CostClass, LoadRecorder};
 pub use mesh_view::{MeshView, MeshViewCache, ReplicaHosts};
 pub use node::{JobNode, JobNodeConfig, ProgramRunner};
-pub use rank::{Rank, Traffic};
+pub use rank::Rank;
 pub use retrier::Retrier;
 pub use retry::{Feedback, RetryLimits};
 pub use row_summary::{RowSummaries, RowSummary};

@@ -9,6 +9,7 @@ use cutwise_collective::Communicator;
 use cutwise_operators::NodeResources;
 use cutwise_runtime::ContentCache;
 use cutwise_storage::Store;
+use cutwise_trace::TraceStore;
 use cutwise_transport::Mesh;
 use cutwise_types::{NodeId, mix_bits};
 use futures::future::BoxFuture;
@@ -51,6 +52,7 @@ pub struct JobNode {
     pub resources: NodeResources,
     pub cache: Arc<ContentCache>,
     pub job_ids: JobIdGenerator,
+    pub traces: Arc<TraceStore>,
     pub mesh_views: MeshViewCache,
     pub shutdown: CancellationToken,
     pub(crate) load: Arc<dyn LoadRecorder>,
@@ -75,6 +77,7 @@ impl JobNode {
         let cache = ContentCache::new(&config.resources.memory);
         Arc::new(Self {
             id,
+            traces: TraceStore::start(config.mesh.clone(), shutdown.clone()),
             mesh: config.mesh,
             catalog: config.catalog,
             store: config.store,

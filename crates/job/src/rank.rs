@@ -9,11 +9,14 @@ use bytes::Bytes;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_collective::{Communicator, Mailbox};
 use cutwise_operators::{LocalContext, Relation};
+use cutwise_runtime::trace::{
+    MessageKey, record_answer, record_pin, record_receive, record_send, update_log,
+};
 use cutwise_runtime::{catch_panic, run_compute};
 use cutwise_topology::Tree;
+use cutwise_trace::RankRecord;
 use cutwise_types::{NodeId, NodeSet, SqlState};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::dispatch::report_failure;
@@ -62,22 +65,7 @@ pub(crate) enum RootEvent {
     Pinned { report: PinReport, logical_time: u32 },
     Answered { rows: Relation, logical_time: u32 },
     Profiled(Bytes),
-    Finished(Traffic),
-}
-
-/// The bytes that the nodes of a subtree sent for a job.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Traffic {
-    pub total_bytes: u64,
-    /// The bytes, the sender and the receiver.
-    pub busiest_link: Option<(u64, NodeId, NodeId)>,
-}
-
-impl Traffic {
-    fn merge(&mut self, other: Self) {
-        self.total_bytes += other.total_bytes;
-        self.busiest_link = self.busiest_link.max(other.busiest_link);
-    }
+    Finished,
 }
 
 impl Rank {
@@ -108,6 +96,9 @@ impl Rank {
 
     pub(crate) fn emit_event(&self, event: RootEvent) {
         if let Some(events) = &self.events {
+            if matches!(event, RootEvent::Pinned { .. } | RootEvent::Answered { .. }) {
+                record_answer();
+            }
             // The coordinator stops listening once it has the answer.
             events.send(event).ok();
         }
@@ -129,6 +120,7 @@ struct RankTask {
     /// The outbox and the children, once the header has been forwarded to them.
     started_children: Mutex<Option<(Arc<MeshOutbox>, Vec<NodeId>)>>,
     confirmation: PinConfirmation,
+    record: Arc<RankRecord>,
 }
 
 pub(crate) fn start_rank(
@@ -161,11 +153,14 @@ pub(crate) fn start_rank(
         header,
         started_children: Mutex::default(),
         confirmation: PinConfirmation::default(),
+        record: node.traces.open_record(job.to_flow(), rank),
     };
     let link_state_version = node.mesh.get_link_state().get_version();
     node.spawn_task(async move {
         let run = async {
-            let result = catch_panic(task.run(mailbox, logical_time, root)).await;
+            let recorder = task.record.recorder.clone();
+            let result =
+                catch_panic(recorder.record_future(task.run(mailbox, logical_time, root))).await;
             let result = result.unwrap_or_else(|error| Err(error.into()));
             result.map_err(|failure| report_failure(&task.node, job, failure)).is_ok()
         };
@@ -174,6 +169,7 @@ pub(crate) fn start_rank(
             () = abort.cancelled() => false,
             outcome = tokio::time::timeout(timeout, run) => outcome.unwrap_or(false),
         };
+        task.node.traces.close_record(&task.record, is_complete);
         let end = RankEnd { is_complete, may_unfence: !task.confirmation.is_awaiting_release() };
         let may_unfence = task.node.registry.end_rank(job, rank, end);
         drop(load);
@@ -233,14 +229,11 @@ impl RankTask {
                 node.programs.record_receivers(dictionary, rank.control_tree.list_members());
             }
             let channel = communicator.open_channel(COMPLETION_CHANNEL);
-            let mut traffic = Traffic::default();
-            for (_, subtree_traffic) in channel.receive_from_children(&rank.control_tree).await? {
-                traffic.merge(subtree_traffic);
-            }
-            traffic.merge(self.measure_traffic());
+            channel.receive_from_children::<()>(&rank.control_tree).await?;
+            node.traces.close_record(&self.record, true);
             match rank.control_tree.get_parent(self.rank) {
-                Some(parent) => channel.send(parent, &traffic),
-                None => rank.emit_event(RootEvent::Finished(traffic)),
+                Some(parent) => channel.send(parent, &()),
+                None => rank.emit_event(RootEvent::Finished),
             }
             Ok(())
         };
@@ -264,7 +257,15 @@ impl RankTask {
         let outbox = Arc::new(outbox);
         let children = tree.list_children(self.rank);
         self.node.registry.set_peers(self.job, self.rank, tree, &self.header);
-        children.iter().for_each(|&child| outbox.send_start(child, logical_time));
+        let parent = tree.get_parent(self.rank);
+        self.record.set_peers(parent, &children, &self.header.hosts);
+        if let Some(parent) = parent {
+            record_receive(parent, MessageKey::START, self.record.recorder.start_time, true);
+        }
+        for &child in &children {
+            record_send(child, MessageKey::START, self.header.control_tree.len());
+            outbox.send_start(child, logical_time);
+        }
         *self.started_children.lock() = Some((outbox.clone(), children));
         outbox
     }
@@ -281,7 +282,7 @@ impl RankTask {
                 None,
             ));
         }
-        let pin = node.store.pin(self.rank, &header.tables, header.get_lease()).await;
+        let pin = record_pin(node.store.pin(self.rank, &header.tables, header.get_lease())).await;
         let pin = pin.map_err(|error| {
             if error.state == SqlState::UNAVAILABLE {
                 Failure::from(Fault::Unreadable(self.rank))
@@ -310,22 +311,10 @@ impl RankTask {
                 (self.rank != node.id).then_some((self.rank, pin.time_since_home_contact)),
             ),
         };
+        update_log(|log, _| log.pinned_row_count = report.row_counts.iter().sum());
         rank.local.tables = tables;
         rank.is_snapshot_committed = overlay.is_none();
         Ok((report, Some((pin.fence, node.fence_token.clone()))))
-    }
-
-    fn measure_traffic(&self) -> Traffic {
-        let mut traffic = Traffic::default();
-        if self.rank == self.node.id {
-            for (neighbour, total_bytes) in self.node.mesh.get_flow_bytes(self.job.to_flow()) {
-                traffic.merge(Traffic {
-                    total_bytes,
-                    busiest_link: Some((total_bytes, self.rank, neighbour)),
-                });
-            }
-        }
-        traffic
     }
 
     fn abort_subtree(&self, may_unfence: bool) {

@@ -9,8 +9,8 @@ use tokio::time::Instant;
 use crate::coordinator::run_job;
 use crate::retry::{FailedAttempt, RetryState, decide_retry};
 use crate::{
-    Failure, Feedback, Job, JobNode, JobOutput, JobResult, Priority, ReplicaHosts, RetryLimits,
-    Stale,
+    Failure, Feedback, Job, JobId, JobNode, JobOutput, JobResult, Priority, ReplicaHosts,
+    RetryLimits, Stale,
 };
 
 pub struct Retrier<F = ()> {
@@ -23,6 +23,7 @@ pub struct Retrier<F = ()> {
     start_time: Instant,
     link_state_version: u64,
     has_started_job: bool,
+    latest_job: Option<JobId>,
 }
 
 impl<F: Feedback> Retrier<F> {
@@ -38,6 +39,7 @@ impl<F: Feedback> Retrier<F> {
             start_time,
             link_state_version,
             has_started_job,
+            latest_job: None,
         }
     }
 
@@ -64,9 +66,14 @@ impl<F: Feedback> Retrier<F> {
         job: Job<'a>,
     ) -> impl Future<Output = JobResult<JobOutput>> + use<'a, F> {
         self.has_started_job = true;
-        let (node, priority, pins_first) =
-            (self.node.clone(), self.priority, self.state.has_lease_expired);
-        async move { run_job(&node, job, priority, pins_first).await }
+        let id = *self.latest_job.insert(self.node.job_ids.generate_id(self.priority));
+        let (node, pins_first) = (self.node.clone(), self.state.has_lease_expired);
+        async move { run_job(&node, job, id, pins_first).await }
+    }
+
+    /// Returns the flow of the latest [`Self::run_job`], which names its trace.
+    pub fn get_latest_flow(&self) -> Option<u64> {
+        self.latest_job.map(JobId::to_flow)
     }
 
     /// Returns a retrier with the same priority, for a job that is not the attempt's own.

@@ -7,7 +7,6 @@ use cutwise_expression::ColumnId;
 use cutwise_runtime::measure_cpu_time;
 use cutwise_types::Result;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::stream::{Flow, Producer, Sink};
 
@@ -21,7 +20,7 @@ impl OperatorKey {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct OperatorProfile {
     /// After the filters that joins above have pushed down.
     pub row_count: u64,

@@ -1,75 +1,72 @@
 //! Adds the measurements of `EXPLAIN ANALYZE` to a plan's text.
 
-use std::time::Duration;
-
 use cutwise_algebra::{ExchangeKind, Plan};
 use cutwise_execution::ObservedSizes;
-use cutwise_job::{Failure, Fault, JobOutput, Stale};
+use cutwise_job::{Failure, Fault, Stale};
 use cutwise_planner::PlannedQuery;
 use cutwise_topology::Topology;
+use cutwise_trace::{
+    JobTrace, QueryTrace, StageSummary, Step, Suspect, format_time, list_suspects,
+};
+use cutwise_transport::LinkState;
 
 use crate::QueryOutput;
-use crate::StageProfile;
 
-pub(crate) fn add_measurements(
-    lines: &mut Vec<String>,
-    output: &QueryOutput,
-    elapsed: Duration,
-    topology: &Topology,
-) {
-    let measurements = &output.measurements;
+pub(crate) fn add_measurements(lines: &mut Vec<String>, output: &QueryOutput, trace: &QueryTrace) {
+    let (measurements, job) = (&output.measurements, trace.get_last_attempt());
     let first_operator =
         lines.iter().position(|line| line == "Operators:").map_or(lines.len(), |index| index + 1);
     let mut operators = Vec::new();
     output.planned.plan.root.visit_operators(&mut |operator| operators.push(operator));
-    for stage in &measurements.stages {
-        if let Some(line) = lines.get_mut(first_operator + stage.operator_index)
-            && let Some(operator) = operators.get(stage.operator_index)
+    for (&index, stage) in job.iter().flat_map(|job| &job.stages) {
+        if let Some(line) = lines.get_mut(first_operator + index as usize)
+            && let Some(operator) = operators.get(index as usize)
         {
-            *line += &describe_profile(stage, operator, topology);
+            *line += &describe_stage(index, stage, operator, trace);
         }
     }
-    let busiest_link =
-        measurements.busiest_link.map_or("0 bytes".to_owned(), |(source, target, byte_count)| {
-            format!(
-                "{byte_count} bytes, {} -> {}",
-                topology.get_name(source),
-                topology.get_name(target)
-            )
-        });
+    let describe_link = |(byte_count, source, target)| {
+        let [source, target] = [source, target].map(|node| trace.get_node_name(node));
+        format!("{byte_count} bytes, {source} -> {target}")
+    };
+    let busiest_link = job.and_then(JobTrace::find_busiest_link);
     lines.extend([
         format!("Measured rounds: {:.1}", measurements.rounds),
-        format!("Measured busiest link: {busiest_link}"),
+        format!("Measured busiest link: {}", busiest_link.map_or("0 bytes".into(), describe_link)),
         format!("Measured bytes on all links: {}", measurements.total_bytes),
     ]);
-    if let Some((time, node)) = measurements.stages.iter().filter_map(|stage| stage.slowest).max() {
-        lines.push(format!(
-            "Slowest node: {}, {} of CPU time in one stage",
-            topology.get_name(node),
-            format_time(time)
-        ));
-    }
+    lines.extend(trace.format_lines());
     lines.push(format!("Attempts: {}", measurements.attempt_count));
-    let describe_step =
-        |(time, description): &_| format!("  {}: {description}", format_time(*time));
-    lines.extend(measurements.steps.iter().map(describe_step));
-    if measurements.stages.iter().any(|stage| stage.is_second_run) {
+    let describe_step = |step: &Step| {
+        format!("  {}: {}", format_time(step.duration.unwrap_or(0)), trace.describe_step(step))
+    };
+    lines.extend(trace.steps.iter().map(describe_step));
+    if job.is_some_and(|job| job.is_second_run) {
         lines.push("  The last attempt ran its plan twice, for new join values".to_owned());
     }
     lines.extend([
         format!("Rows: {}", output.batch.row_count),
-        format!("Time until every node finished: {}", format_time(elapsed)),
+        format!("Time until every node finished: {}", format_time(trace.duration)),
     ]);
 }
 
 /// The logical clocks miss the queues at the relays of routed messages, which the busiest link shows.
-pub(crate) fn compute_network_seconds(output: &JobOutput, topology: &Topology) -> f64 {
-    let compute_busy_seconds = |(byte_count, source, target)| {
-        Some(byte_count as f64 / topology.find_link(source, target)?.get_bytes_per_second())
-    };
-    output
-        .logical_seconds
-        .max(output.traffic.busiest_link.and_then(compute_busy_seconds).unwrap_or(0.0))
+pub(crate) fn compute_busy_seconds(job: &JobTrace, topology: &Topology) -> Option<f64> {
+    let (byte_count, source, target) = job.find_busiest_link()?;
+    Some(byte_count as f64 / topology.find_link(source, target)?.get_bytes_per_second())
+}
+
+/// Returns the nodes and links behind `failure`, given the link states before and after its job.
+pub(crate) fn find_suspects(
+    failure: &Failure,
+    earlier: &LinkState,
+    later: &LinkState,
+) -> Vec<Suspect> {
+    match failure {
+        Failure::Fault(Fault::Unreadable(node)) => vec![Suspect { node: *node, peer: None }],
+        Failure::Fault(_) => list_suspects(earlier, later),
+        _ => Vec::new(),
+    }
 }
 
 /// Tells how the job of `planned` ended.
@@ -110,14 +107,14 @@ pub(crate) fn describe_gathered_sizes(sizes: &ObservedSizes) -> String {
     format!("Gathering the attempt's sizes: the largest exchange had {row_count} rows")
 }
 
-fn describe_profile(stage: &StageProfile, plan: &Plan, topology: &Topology) -> String {
-    let operator = stage.operator.unwrap_or_default();
+fn describe_stage(index: u32, stage: &StageSummary, plan: &Plan, trace: &QueryTrace) -> String {
+    let (operator_row_count, operator_time) = stage.operator.unwrap_or_default();
     let row_count = match plan {
         // As in the estimate, the copies of a row count once.
         Plan::Exchange(exchange) if matches!(exchange.kind, ExchangeKind::Broadcast { .. }) => {
             stage.max_row_count
         }
-        _ => stage.row_count.max(operator.row_count),
+        _ => stage.row_count.max(operator_row_count),
     };
     let mut parts = vec![format!("rows={row_count}")];
     if stage.streamed_count > 0 && stage.operator.is_none() {
@@ -126,16 +123,18 @@ fn describe_profile(stage: &StageProfile, plan: &Plan, topology: &Topology) -> S
     if stage.sent_bytes > 0 {
         parts.push(format!("bytes={}", stage.sent_bytes));
     }
-    parts.push(format!("cpu={}", format_time(stage.cpu_time.max(operator.cpu_time))));
-    if let Some((time, node)) = stage.slowest.filter(|(time, _)| !time.is_zero()) {
-        parts.push(format!("slowest={} on {}", format_time(time), topology.get_name(node)));
+    parts.push(format!("cpu={}", format_time(stage.cpu_time.max(operator_time))));
+    if let Some((time, node)) = stage.slowest.filter(|(time, _)| *time > 0) {
+        parts.push(format!("slowest={} on {}", format_time(time), trace.get_node_name(node)));
+    }
+    if stage.disk_time > 0 {
+        parts.push(format!("disk={}", format_time(stage.disk_time)));
     }
     if stage.reused_count > 0 {
         parts.push(format!("reused={}", stage.reused_count));
     }
+    if stage.start_time.is_some() {
+        parts.push(format!("stage={index}"));
+    }
     format!(" (actual {})", parts.join(" "))
-}
-
-fn format_time(time: Duration) -> String {
-    format!("{:.1} ms", time.as_secs_f64() * 1e3)
 }

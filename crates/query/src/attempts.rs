@@ -14,8 +14,8 @@ use cutwise_job::{
 };
 use cutwise_metadata::{Metadata, MetadataKey, NamedIndex, Version};
 use cutwise_planner::PlannedQuery;
-use cutwise_runtime::decode_message;
 use cutwise_topology::{Route, Tree};
+use cutwise_trace::{QueryRecorder, Step};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::FutureExt;
 use futures::future::Shared;
@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::admission::LoadGuard;
-use crate::analysis::{add_measurements, compute_network_seconds, describe_outcome};
+use crate::analysis::{add_measurements, compute_busy_seconds, describe_outcome, find_suspects};
 use crate::costs::ShapeCosts;
 use crate::executor::ExecutorState;
 use crate::feedback::{KnownSizes, ShapeFeedback};
@@ -36,10 +36,6 @@ use crate::{Admission, Measurements, QueryOutput, QueryRequest};
 
 /// The budget applies to predictions, so a running query gets at least this long.
 const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
-const MIN_LOGGED_DURATION: Duration = Duration::from_secs(1);
-
-/// The duration and the description of each finished step.
-type Steps = Vec<(Duration, String)>;
 
 pub(crate) struct QueryRun<'a> {
     pub(crate) node: &'a Arc<JobNode>,
@@ -65,7 +61,7 @@ pub(crate) struct QueryRun<'a> {
     pub(crate) next_plan: Mutex<Option<(PlannedQuery, Arc<MeshView>)>>,
     pub(crate) size_log: &'a SizeLog,
     pub(crate) shape_feedback: &'a ShapeFeedback,
-    steps: Mutex<Steps>,
+    pub(crate) steps: Arc<QueryRecorder>,
     query_log: &'a QueryLog,
     shape_costs: &'a ShapeCosts,
     /// The holder indexes of the latest job.
@@ -90,7 +86,7 @@ pub(crate) enum Mode {
 
 /// Adds a step unless `future` is ready at once.
 async fn record_wait<T>(
-    steps: &Mutex<Steps>,
+    steps: &QueryRecorder,
     description: &str,
     future: impl Future<Output = T>,
 ) -> T {
@@ -99,7 +95,7 @@ async fn record_wait<T>(
         return output;
     }
     let output = future.await;
-    steps.lock().push((start_time.elapsed(), format!("Wait for {description}")));
+    steps.record_step(start_time, format!("Wait for {description}"));
     output
 }
 
@@ -141,7 +137,7 @@ impl<'a> QueryRun<'a> {
             next_plan: Mutex::default(),
             size_log: &executor.ranks.size_log,
             shape_feedback: &executor.shape_feedback,
-            steps: Mutex::default(),
+            steps: QueryRecorder::new(request.origin.start_time),
             query_log: &executor.query_log,
             shape_costs: &executor.shape_costs,
             named_indexes: Vec::new(),
@@ -151,8 +147,7 @@ impl<'a> QueryRun<'a> {
     }
 
     pub async fn explain(self, mode: Mode) -> Result<Vec<String>> {
-        let topology = self.request.catalog.topology.clone();
-        let start_time = Instant::now();
+        let steps = self.steps.clone();
         let output = self.run(mode).await?;
         let mut lines = output
             .planned
@@ -163,22 +158,15 @@ impl<'a> QueryRun<'a> {
         lines.extend(
             output.planned.refusal.iter().map(|error| format!("Refused: {}", error.message)),
         );
-        if mode == Mode::ExplainAnalyze {
-            add_measurements(&mut lines, &output, start_time.elapsed(), &topology);
+        if let Some(trace) = steps.get_trace().filter(|_| mode == Mode::ExplainAnalyze) {
+            add_measurements(&mut lines, &output, &trace);
         }
         Ok(lines)
     }
 
     pub async fn run(mut self, mode: Mode) -> Result<QueryOutput> {
-        let record = self.query_log.open_record(&self.request.origin);
+        let record = self.query_log.open_record(&self.request.origin, self.steps.clone());
         let result = self.run_attempts(mode).await;
-        let duration = self.request.origin.start_time.elapsed();
-        if let Ok(output) = &result
-            && duration >= MIN_LOGGED_DURATION
-        {
-            let (pid, steps) = (self.request.origin.process_id, &output.measurements.steps);
-            tracing::info!(pid, ?duration, ?steps, "a query was slow");
-        }
         record.finish(&result, self.attempt_count);
         result
     }
@@ -209,7 +197,7 @@ impl<'a> QueryRun<'a> {
     }
 
     pub(crate) fn record_step(&self, start_time: Instant, description: String) {
-        self.steps.lock().push((start_time.elapsed(), description));
+        self.steps.record_step(start_time, description);
     }
 
     pub(crate) fn get_time_limit(&self) -> Duration {
@@ -287,9 +275,17 @@ impl<'a> QueryRun<'a> {
         };
         let setup_policy = self.choose_setup_policy(mode);
         let running_job = self.shape_costs.start_job(self.shape);
+        let (link_state, run_job) = (self.node.mesh.get_link_state(), self.retrier.run_job(job));
+        let step = Step {
+            description: format!("Attempt {}: interrupted", self.attempt_count),
+            flow: self.retrier.get_latest_flow(),
+            is_attempt: true,
+            ..Step::default()
+        };
+        let step_index = self.steps.open_step(start_time + planning_time, step);
         let mut result = tokio::select! {
             biased;
-            result = self.retrier.run_job(job) => result,
+            result = run_job => result,
             planned = self.find_faster_plan(&attempt, &started, setup_policy) => {
                 // Only `call_planner` decides that a refusal is final.
                 *self.next_plan.lock() =
@@ -310,10 +306,11 @@ impl<'a> QueryRun<'a> {
             *self.aborted_attempt.lock() = Some(started);
         }
         let outcome = describe_outcome(result.as_ref().err(), &attempt.planned);
-        self.record_step(
-            start_time + planning_time,
-            format!("Attempt {}: {outcome}", self.attempt_count),
-        );
+        self.steps.close_step(step_index, format!("Attempt {}: {outcome}", self.attempt_count));
+        if let Err(failure) = &result {
+            let suspects = find_suspects(failure, &link_state, &self.node.mesh.get_link_state());
+            self.steps.update_step(step_index, |step| step.suspects = suspects);
+        }
         let output = result?;
         running_job.record_success();
         self.save_known_sizes();
@@ -321,19 +318,23 @@ impl<'a> QueryRun<'a> {
         let describe_read = |&(home, time_since_contact)| {
             describe_replica_read(home, time_since_contact, &attempt.catalog.topology)
         };
+        let (mut network_seconds, mut total_bytes) = (output.logical_seconds, 0);
+        if mode == Mode::ExplainAnalyze {
+            let (ids, duration) = (&self.node.job_ids, self.request.origin.start_time.elapsed());
+            let flow = ids.generate_id(ids.assign_priority(self.request.submission_time)).to_flow();
+            let trace = self.steps.gather_trace(&self.node.traces, duration, Some(flow)).await;
+            if let Some(job) = trace.get_last_attempt() {
+                let busy_seconds = compute_busy_seconds(job, &attempt.catalog.topology);
+                network_seconds = network_seconds.max(busy_seconds.unwrap_or(0.0));
+                total_bytes = job.count_sent_bytes();
+            }
+        }
         Ok(QueryOutput {
             notices: output.replica_reads.iter().map(describe_read).collect(),
             measurements: Measurements {
-                rounds: compute_network_seconds(&output, &attempt.catalog.topology)
-                    / attempt.view.graph.get_round_seconds(),
+                rounds: network_seconds / attempt.view.graph.get_round_seconds(),
                 attempt_count: self.attempt_count,
-                busiest_link: output
-                    .traffic
-                    .busiest_link
-                    .map(|(byte_count, source, target)| (source, target, byte_count)),
-                total_bytes: output.traffic.total_bytes,
-                steps: std::mem::take(&mut self.steps.lock()),
-                stages: output.profile.map_or(Ok(Vec::new()), |bytes| decode_message(&bytes))?,
+                total_bytes,
             },
             batch: output.rows.batch,
             row_summaries: output.row_summaries,

@@ -6,6 +6,7 @@ use cutwise_execution::RankExecutor;
 use cutwise_inference::InferenceCache;
 use cutwise_job::JobNode;
 use cutwise_metadata::prepare_all_metadata;
+use cutwise_trace::QueryTrace;
 use cutwise_types::{Batch, Error, Result, TableId};
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
@@ -47,7 +48,7 @@ impl Executor {
         let state = Arc::new(ExecutorState {
             ranks: RankExecutor::start(&node, inference_cache),
             admission,
-            query_log: QueryLog::default(),
+            query_log: QueryLog::new(node.traces.clone()),
             shape_costs: ShapeCosts::default(),
             shape_feedback: ShapeFeedback::default(),
             background_setups: BackgroundSetups::default(),
@@ -93,6 +94,17 @@ impl Executor {
     /// Returns the last 100 queries that this node coordinated, newest first.
     pub fn list_queries(&self) -> Vec<QueryRecord> {
         self.state.query_log.list_records()
+    }
+
+    /// Returns the trace of a finished query, whose gathering the links serve like a query that was
+    /// submitted at `submission_time`. Returns `None` if `record` lacks a duration or a recorder.
+    pub async fn gather_trace(
+        &self,
+        record: &QueryRecord,
+        submission_time: i64,
+    ) -> Option<Arc<QueryTrace>> {
+        let (recorder, flow) = (record.recorder.as_ref()?, self.create_flow(submission_time));
+        Some(recorder.gather_trace(&self.state.node.traces, record.duration?, Some(flow)).await)
     }
 
     /// Logs the error that the client of a statement gets, whether or not the statement ran a query.

@@ -20,13 +20,13 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
-pub use cutwise_execution::{CacheMode, StageProfile};
+pub use cutwise_execution::CacheMode;
 pub use cutwise_job::{
     JobNodeConfig as ExecutorConfig, RowSummaries, RowSummary, SnapshotOverlay,
     are_definitions_current, is_binding_valid,
 };
 use cutwise_planner::{PlannedQuery, PlannerOptions};
-use cutwise_types::{Batch, NodeId};
+use cutwise_types::Batch;
 
 pub use self::admission::{Admission, AdmissionLimits, QueryPermit};
 use self::attempts::{Mode, QueryRun};
@@ -97,12 +97,6 @@ pub struct Measurements {
     /// The latency and transmission time along the critical path of the last attempt, in rounds.
     pub rounds: f64,
     pub attempt_count: u32,
-    /// The sender, the receiver and the bytes. Only `EXPLAIN ANALYZE` waits for this and for
-    /// `total_bytes`.
-    pub busiest_link: Option<(NodeId, NodeId, u64)>,
+    /// The last attempt's bytes on all links. Only `EXPLAIN ANALYZE` waits for them.
     pub total_bytes: u64,
-    /// The duration and the description of each planning, sizing pass, wait and attempt.
-    pub steps: Vec<(Duration, String)>,
-    /// Of the last attempt, in the plan's preorder. Only `EXPLAIN ANALYZE` gathers them.
-    pub stages: Vec<StageProfile>,
 }

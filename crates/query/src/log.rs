@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_planner::PlannedQuery;
+use cutwise_trace::{QueryRecorder, QueryTrace, TraceStore, format_time};
 use cutwise_types::{Error, Result, SqlState, Value};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -16,6 +17,9 @@ use tokio::time::Instant;
 use crate::{Measurements, QueryOutput};
 
 const RECORD_CAPACITY: usize = 100;
+/// This many slow or failed queries with a trace outlast newer records.
+const RETAINED_TRACE_COUNT: usize = 20;
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 /// The records are outside the memory limit, so they omit a plan with larger constants.
 const MAX_CONSTANT_BYTES: usize = 128 << 10;
 
@@ -51,6 +55,19 @@ pub struct QueryRecord {
     pub outcome: Option<Result<usize>>,
     pub planned: Option<Arc<PlannedQuery>>,
     pub measurements: Measurements,
+    /// `None` for a role that may not see the plan.
+    pub recorder: Option<Arc<QueryRecorder>>,
+}
+
+impl QueryRecord {
+    fn is_slow_or_failed(&self) -> bool {
+        self.duration >= Some(MIN_SLOW_DURATION) || matches!(self.outcome, Some(Err(_)))
+    }
+
+    fn has_retained_trace(&self) -> bool {
+        self.is_slow_or_failed()
+            && self.recorder.as_ref().is_some_and(|recorder| recorder.get_trace().is_some())
+    }
 }
 
 /// Totals over all the queries that this node has coordinated. Clones share their values.
@@ -69,8 +86,8 @@ impl Default for QueryMetrics {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct QueryLog {
+    traces: Arc<TraceStore>,
     pub metrics: QueryMetrics,
     records: Mutex<VecDeque<QueryRecord>>,
 }
@@ -82,13 +99,21 @@ pub(crate) struct OpenRecord<'a> {
 }
 
 impl QueryLog {
-    pub fn open_record(&self, origin: &QueryOrigin) -> OpenRecord<'_> {
+    pub fn new(traces: Arc<TraceStore>) -> Self {
+        Self { traces, metrics: QueryMetrics::default(), records: Mutex::default() }
+    }
+
+    pub fn open_record(
+        &self,
+        origin: &QueryOrigin,
+        recorder: Arc<QueryRecorder>,
+    ) -> OpenRecord<'_> {
         let mut records = self.records.lock();
         let id = records.front().map_or(1, |newest| newest.id + 1);
         // A statement that starts again replaces its record.
         records.retain(|record| !record.origin.is_same_statement(origin));
         while records.len() >= RECORD_CAPACITY
-            && let Some(index) = records.iter().rposition(|record| record.outcome.is_some())
+            && let Some(index) = find_evicted_index(&records)
         {
             records.remove(index);
         }
@@ -99,6 +124,7 @@ impl QueryLog {
             outcome: None,
             planned: None,
             measurements: Measurements::default(),
+            recorder: Some(recorder),
         });
         OpenRecord { log: self, id }
     }
@@ -110,7 +136,8 @@ impl QueryLog {
             Some(record) => record.outcome = Some(Err(error.clone())),
             None => {
                 drop(records);
-                self.open_record(origin).finish(&Err(error.clone()), 0);
+                let record = self.open_record(origin, QueryRecorder::new(origin.start_time));
+                record.finish(&Err(error.clone()), 0);
             }
         }
     }
@@ -120,12 +147,25 @@ impl QueryLog {
     }
 }
 
+/// Returns the oldest finished record that is not among the latest with a retained trace.
+fn find_evicted_index(records: &VecDeque<QueryRecord>) -> Option<usize> {
+    records.iter().enumerate().rposition(|(index, record)| {
+        let newer_traces = records.range(..index).filter(|newer| newer.has_retained_trace());
+        record.outcome.is_some()
+            && (!record.has_retained_trace() || newer_traces.count() >= RETAINED_TRACE_COUNT)
+    })
+}
+
 impl OpenRecord<'_> {
     pub fn finish(&self, result: &Result<QueryOutput>, attempt_count: u32) {
         let mut records = self.log.records.lock();
         let is_open = |record: &&mut QueryRecord| record.id == self.id && record.outcome.is_none();
         let Some(record) = records.iter_mut().find(is_open) else { return };
-        let duration = *record.duration.insert(record.origin.start_time.elapsed());
+        // `EXPLAIN ANALYZE` has ended before it gathers its trace.
+        let trace = record.recorder.as_ref().and_then(|recorder| recorder.get_trace());
+        let traced_duration = trace.map(|trace| Duration::from_micros(trace.duration as u64));
+        let duration = traced_duration.unwrap_or_else(|| record.origin.start_time.elapsed());
+        record.duration = Some(duration);
         self.log.metrics.durations.observe(duration.as_secs_f64());
         record.outcome =
             Some(result.as_ref().map(|output| output.batch.row_count).map_err(Error::clone));
@@ -135,6 +175,29 @@ impl OpenRecord<'_> {
                 Some(output.planned.clone()).filter(|planned| is_small(&planned.plan.root));
             record.measurements = output.measurements.clone();
         }
+        let Some(recorder) = record.recorder.clone().filter(|_| record.is_slow_or_failed()) else {
+            return;
+        };
+        let (pid, query_id) = (record.origin.process_id, record.id);
+        if result.is_ok() {
+            let steps = recorder.list_steps().into_iter();
+            let steps = steps.map(|step| {
+                format!("{}: {}", format_time(step.duration.unwrap_or(0)), step.description)
+            });
+            tracing::info!(pid, query_id, ?duration, steps = ?Vec::from_iter(steps), "a query was slow");
+        }
+        recorder.retain_trace(&self.log.traces, duration, move |trace: &QueryTrace| {
+            if let Some(delay) =
+                trace.find_longest_delay().filter(|_| duration >= MIN_SLOW_DURATION)
+            {
+                tracing::info!(
+                    pid,
+                    query_id,
+                    node = trace.describe_delay(&delay),
+                    "found the slowest node of a query"
+                );
+            }
+        });
     }
 }
 

@@ -20,7 +20,8 @@ use crate::analysis::describe_gathered_sizes;
 use crate::feedback::{Corrections, KnownSizes, SizeSource};
 use crate::search::SearchInput;
 
-pub(crate) type SizingPass = BoxFuture<'static, JobResult<SizingResult>>;
+/// Also yields the flow of its job.
+pub(crate) type SizingPass = BoxFuture<'static, JobResult<(SizingResult, Option<u64>)>>;
 
 /// An attempt whose ranks record their sizes.
 pub(crate) struct StartedAttempt {
@@ -50,8 +51,10 @@ impl QueryRun<'_> {
             let (start_time, pass) = self.scan_sizing.lock().get_or_insert_with(start_pass).clone();
             let result = pass.await;
             *self.scan_sizing.lock() = None;
-            scan_sizes = result?.scan_sizes.into_iter();
-            self.record_step(start_time, "Sizing pass".to_owned());
+            let (result, flow) = result?;
+            scan_sizes = result.scan_sizes.into_iter();
+            let step_index = self.steps.record_step(start_time, "Sizing pass".to_owned());
+            self.steps.update_step(step_index, |step| step.flow = flow);
         }
         let find_size = |scan| is_measured(&scan).then(|| scan_sizes.next())??;
         sizes.set_scan_sizes(input.scans.iter().map(find_size).collect());
@@ -68,7 +71,7 @@ impl QueryRun<'_> {
         let program = SizingProgram { plans: Vec::new(), attempt_id: Some(attempt.id) };
         let (ranks, start_time) =
             (attempt.planned.plan.routes[0].trees[0].0.list_members(), Instant::now());
-        let (mut sizes, SizingResult { exchange_sizes, .. }) =
+        let (mut sizes, (SizingResult { exchange_sizes, .. }, _)) =
             try_join(self.measure_scans(input), self.create_pass(program, ranks, input)).await?;
         self.record_step(start_time, describe_gathered_sizes(&exchange_sizes));
         sizes.corrections.clone_from(&attempt.corrections);
@@ -112,7 +115,8 @@ impl QueryRun<'_> {
                 timeout,
                 waits_for_completion: false,
             };
-            Ok(decode_message(&retrier.run_job(job).await?.profile.unwrap_or_default())?)
+            let output = retrier.run_job(job).await?;
+            Ok((decode_message(&output.profile.unwrap_or_default())?, retrier.get_latest_flow()))
         })
     }
 }

@@ -100,6 +100,16 @@ pub trait BindContext {
         Err(Error::unsupported(format_args!("function {name} without a session")))
     }
 
+    fn is_system_function(&self, _name: &str) -> bool {
+        false
+    }
+
+    /// Returns the [`CatalogRelation::Virtual`] of a table function of the schema `cutwise`. Each
+    /// of `arguments` is a `BIGINT`, and a NULL asks only for the columns.
+    fn call_system_function(&self, name: &str, _arguments: &[Value]) -> Result<CatalogRelation> {
+        Err(Error::unsupported(format_args!("function {name} without a session")))
+    }
+
     /// Returns the objects that a cast such as `::regclass` can name. The binder knows the types.
     fn list_objects(&self, _kind: ObjectKind) -> Vec<CatalogObject> {
         Vec::new()

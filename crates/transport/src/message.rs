@@ -24,6 +24,7 @@ impl Service {
     pub const ACTIVITY: Self = Self(8);
     pub const ROUTED_WRITES: Self = Self(9);
     pub const ERASURE: Self = Self(10);
+    pub const TRACE: Self = Self(11);
 }
 
 /// A query flow from this number on is scheduled as if it had already sent 2 MiB. Unlike a message of

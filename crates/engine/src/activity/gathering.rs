@@ -50,6 +50,10 @@ impl Node {
 
 impl GatherRequest {
     pub async fn gather_report(mut self, node: &Node, class: Class) -> ActivityReport {
+        if let Some(id) = self.filter.traced_query_id.filter(|_| self.nodes.contains(node.get_id()))
+        {
+            node.gather_trace(id, &self.viewer).await;
+        }
         let own_report = match self.nodes.remove(node.get_id()) {
             true => ActivityReport::describe_node(node, self.filter, &self.viewer),
             false => ActivityReport::default(),

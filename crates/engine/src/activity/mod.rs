@@ -4,6 +4,7 @@ mod gathering;
 mod registry;
 mod report;
 mod signals;
+mod timeline;
 mod tracking;
 
 use cutwise_runtime::{decode_message, encode_message};
@@ -45,6 +46,14 @@ pub async fn serve_activity_requests(node: Node) {
 }
 
 impl Node {
+    /// Gathers the trace of the query `id` into its record, if the role `viewer` may see it.
+    pub(crate) async fn gather_trace(&self, id: u64, viewer: &str) {
+        let records = self.list_visible_queries(viewer);
+        if let Some(record) = records.into_iter().find(|record| record.id == id) {
+            self.executor.gather_trace(&record, (self.config.wall_clock)()).await;
+        }
+    }
+
     /// Returns a class whose messages share the links like those of a new query.
     pub(crate) fn create_query_class(&self) -> Class {
         Class::Query { flow: self.executor.create_flow((self.config.wall_clock)()) }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::SessionEntry;
+use super::timeline::describe_timeline;
 use crate::{Node, TransactionStatus};
 
 /// PostgreSQL's replacement for the text of another role's query.
@@ -26,6 +27,8 @@ pub struct ActivityFilter {
     /// Selects only this query, with its whole text and its plan.
     pub query_id: Option<u64>,
     pub includes_links: bool,
+    /// Selects only this query, with its trace, which its node gathers first.
+    pub traced_query_id: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ pub struct QueryReport {
     pub predicted_rounds: Option<f64>,
     pub attempt_count: u32,
     pub plan_json: Option<String>,
+    pub trace_json: Option<String>,
 }
 
 impl QueryReport {
@@ -101,6 +105,7 @@ impl QueryReport {
             predicted_rounds: record.planned.as_ref().map(|planned| planned.prediction.rounds),
             attempt_count: record.measurements.attempt_count,
             plan_json: None,
+            trace_json: None,
         }
     }
 }
@@ -126,11 +131,14 @@ impl ActivityReport {
                 received_bytes: link.received_bytes,
             }));
         }
-        if let Some(id) = filter.query_id {
+        if let Some(id) = filter.query_id.or(filter.traced_query_id) {
             let record =
                 node.list_visible_queries(viewer).into_iter().find(|record| record.id == id);
             report.queries.extend(record.map(|record| QueryReport {
-                plan_json: describe_plan(&record),
+                plan_json: filter.query_id.and_then(|_| describe_plan(&record)),
+                trace_json: filter.traced_query_id.and_then(|_| {
+                    Some(describe_timeline(&*record.recorder.as_ref()?.get_trace()?))
+                }),
                 ..QueryReport::new(node.get_id(), &record)
             }));
         } else if filter.max_query_age.is_some() {

@@ -1,7 +1,7 @@
 //! Read-only tables that describe the cluster, as the connected node sees it.
 //!
-//! The tables of the `cutwise` schema are built from memory, and only `sessions` and
-//! `cluster_queries` cause traffic. Those of `pg_catalog` and `information_schema` are views of them.
+//! The tables of the `cutwise` schema are built from memory, and only `sessions`, `cluster_queries`
+//! and the trace functions cause traffic. Those of `pg_catalog` and `information_schema` are views of them.
 
 mod access;
 mod activity;
@@ -10,6 +10,7 @@ mod functions;
 mod objects;
 mod operations;
 mod schema;
+mod trace;
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -20,6 +21,7 @@ use cutwise_types::{DataType, Value};
 
 pub use self::functions::{CATALOG_FUNCTIONS, build_internal_call};
 pub use self::objects::list_objects;
+pub use self::trace::{call_trace_function, find_trace_function};
 use crate::bind_context::SessionContext;
 
 /// The query of each view, by schema and name.

@@ -381,7 +381,8 @@ async fn a_stage_output_is_patched_after_an_insert_and_computed_again_after_a_de
             .await
             .unwrap();
         let record = pair.mesh.get_node(COORDINATOR).unwrap().executor.list_queries().remove(0);
-        let scan = record.measurements.stages.last().unwrap();
+        let trace = record.recorder.unwrap().get_trace().unwrap();
+        let (_, scan) = trace.get_last_attempt().unwrap().stages.last_key_value().unwrap();
         assert_eq!(scan.reused_count, u32::from(expected_count), "{statement}");
         pair.check_query(&format!("{setting}; {query}")).await;
         pair.check_query(&format!("{setting}; {JOIN}")).await;

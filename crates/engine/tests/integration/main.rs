@@ -58,6 +58,7 @@ mod statement_races;
 mod stored_metadata;
 mod system_tables;
 mod time_joins;
+mod traces;
 mod transactions;
 mod view_barriers;
 mod voter_outages;

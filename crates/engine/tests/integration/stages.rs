@@ -50,9 +50,10 @@ async fn private_rows_stream_past_an_exchange_and_shared_rows_count_once() {
             let expected = (4 * 10 * (0..100).sum::<i64>()).to_string();
             assert_eq!(session.run_sql(query).await.unwrap().format_rows(), [expected]);
             session.run_sql(&format!("EXPLAIN ANALYZE {query}")).await.unwrap();
-            let stages = get_record().measurements.stages;
+            let trace = get_record().recorder.unwrap().get_trace().unwrap();
+            let stages = &trace.get_last_attempt().unwrap().stages;
             assert!(
-                stages.iter().any(|stage| stage.streamed_count == 4 && stage.sent_bytes > 0),
+                stages.values().any(|stage| stage.streamed_count == 4 && stage.sent_bytes > 0),
                 "{stages:?}"
             );
             return;

@@ -26,12 +26,11 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::warming::warm_replicas;
 use crate::executor::RankExecutor;
 use crate::interpreter::{HolderViewFuture, Interpreter, ProgramContext};
-use crate::stage::{CacheMode, Pipeline, Profiler, StageGraph};
+use crate::stage::{CacheMode, Pipeline, Profiler, StageGraph, record_second_run};
 
 const FIRST_RUN_CHANNEL: usize = 0;
 const SECOND_RUN_CHANNEL: usize = 1;
-const PROFILE_CHANNEL: usize = 2;
-const FIRST_INDEX_CHANNEL: usize = 3;
+const FIRST_INDEX_CHANNEL: usize = 2;
 /// Decoding a larger program would stall the links.
 const MAX_INLINE_DECODED_BYTES: usize = 32 << 10;
 
@@ -55,7 +54,7 @@ pub struct QueryProgram {
     pub is_first_attempt: bool,
     /// Whether every pipeline's output counts as too large to hold.
     pub forces_streaming: bool,
-    /// Whether the ranks send their `StageProfile`s to the coordinator.
+    /// Whether the ranks measure each operator, and not only each stage.
     pub is_profiled: bool,
 }
 
@@ -91,12 +90,6 @@ impl QueryProgram {
     ) -> JobResult<()> {
         let profiler = Profiler::new(self.is_profiled.then_some(&self.root));
         self.evaluate_plan(executor, rank, &profiler, communicator).await?;
-        if self.is_profiled {
-            let channel = communicator.open_channel(PROFILE_CHANNEL).open_control_channel();
-            if let Some(profiles) = profiler.gather_profiles(&channel, &rank.control_tree).await? {
-                rank.deliver_profile(encode_message(&profiles));
-            }
-        }
         for &(name, share) in &self.slice_fills {
             executor.metadata.filled_slices.record_fill(name, share);
         }
@@ -164,7 +157,7 @@ impl QueryProgram {
             }
             views
         };
-        profiler.start_second_run();
+        record_second_run();
         let channel = communicator.open_channel(SECOND_RUN_CHANNEL);
         views.iter().for_each(|view| channel.advance_clock(view.logical_time));
         let views = views.into_iter().map(|view| create_ready_receiver(view).shared()).collect();

@@ -14,8 +14,9 @@ mod spill;
 pub(crate) use self::backlog::{Backlog, BacklogEntry, MIN_TRACKED_ROW_COUNT, Work};
 pub(crate) use self::graph::{Stage, StageGraph, StageId};
 pub(crate) use self::pipeline::{OutputSize, Overflow, Pipeline, StageOutput, StageOutputs};
-pub use self::profile::StageProfile;
-pub(crate) use self::profile::{Profiler, add_cpu_time, get_operator_profiler};
+pub(crate) use self::profile::{
+    Profiler, get_operator_profiler, record_second_run, update_stage_record,
+};
 pub use self::reuse::CacheMode;
 pub(crate) use self::reuse::OutputEntry;
 pub(crate) use self::spill::{SpillWriter, SpilledBlock, SpilledRows, compute_block_bytes};

@@ -106,7 +106,8 @@ pub struct StageRecord {
     pub end_time: Option<Microseconds>,
     /// The output rows, except those that were streamed into the next pipeline.
     pub row_count: u64,
-    pub is_streamed: bool,
+    /// How often rows were streamed into the next pipeline.
+    pub streamed_count: u32,
     /// How often an earlier output was reused.
     pub reused_count: u32,
     pub sent_bytes: u64,
@@ -167,14 +168,9 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// `parent` has sent the message that starts the rank.
-    pub fn start(parent: Option<NodeId>) -> Arc<Self> {
+    pub fn start() -> Arc<Self> {
         let events = Vec::with_capacity(INITIAL_EVENT_CAPACITY);
-        let mut log = RankLog { events, ..RankLog::default() };
-        if let Some(peer) = parent {
-            let kind = EventKind::Receive { peer, key: MessageKey::START, was_awaited: true };
-            log.add_event(0, None, kind);
-        }
+        let log = RankLog { events, ..RankLog::default() };
         Arc::new(Self { start_time: Instant::now(), log: Mutex::new(log) })
     }
 
@@ -241,7 +237,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_long_stream_keeps_its_first_and_latest_events() {
-        let recorder = Recorder::start(Some(NodeId(0)));
+        let recorder = Recorder::start();
         let message_count = 5 * MAX_EVENT_COUNT as u32;
         let send_messages = async {
             for sequence in 0..message_count {
@@ -251,8 +247,7 @@ mod tests {
         recorder.clone().record_future(send_messages).await;
         let log = recorder.lock_log();
         let numbers = Vec::from_iter(log.events.iter().map(|event| event.number));
-        let expected =
-            (0..RETAINED_EVENT_COUNT as u32).chain(log.resumption_number..=message_count);
+        let expected = (0..RETAINED_EVENT_COUNT as u32).chain(log.resumption_number..message_count);
         assert_eq!(numbers, Vec::from_iter(expected));
         assert!(numbers.len() <= MAX_EVENT_COUNT);
     }

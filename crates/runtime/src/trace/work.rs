@@ -190,7 +190,7 @@ mod tests {
     const WAIT_TIME: Duration = Duration::from_millis(20);
 
     async fn measure_work(work: impl FnOnce() + Send + 'static) -> WorkTimes {
-        let recorder = Recorder::start(None);
+        let recorder = Recorder::start();
         let computation = run_compute(|| {
             work();
             Ok(())

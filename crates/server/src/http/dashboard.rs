@@ -19,6 +19,7 @@ pub async fn find_resource(node: &Node, role: &str, path: &str) -> Option<Respon
         "/node_panel.js" => serve_script(include_str!("assets/node_panel.js")),
         "/query_detail.js" => serve_script(include_str!("assets/query_detail.js")),
         "/query_list.js" => serve_script(include_str!("assets/query_list.js")),
+        "/timeline.js" => serve_script(include_str!("assets/timeline.js")),
         "/layout.js" => serve_script(include_str!("assets/layout.js")),
         "/map.js" => serve_script(include_str!("assets/map.js")),
         "/api/mesh" => serve_json(describe_mesh(node)),
@@ -26,8 +27,8 @@ pub async fn find_resource(node: &Node, role: &str, path: &str) -> Option<Respon
     })
 }
 
-/// Asks other nodes. The paths are `queries`, `queries/MAX_AGE_SECONDS`, `nodes/INDEX/queries/ID`
-/// and `nodes/INDEX/links`.
+/// Asks other nodes. The paths are `queries`, `queries/MAX_AGE_SECONDS`, `nodes/INDEX/queries/ID`,
+/// `nodes/INDEX/queries/ID/trace` and `nodes/INDEX/links`.
 async fn describe_activity(node: &Node, role: &str, path: &str) -> Option<Value> {
     let (mut nodes, mut filter) =
         (node.mesh.get_topology().list_nodes(), ActivityFilter::default());
@@ -40,6 +41,7 @@ async fn describe_activity(node: &Node, role: &str, path: &str) -> Option<Value>
             nodes = NodeSet::single(NodeId(index.parse().ok()?)).intersection(&nodes);
             match subject {
                 ["queries", id] => filter.query_id = Some(id.parse().ok()?),
+                ["queries", id, "trace"] => filter.traced_query_id = Some(id.parse().ok()?),
                 ["links"] => filter.includes_links = true,
                 _ => return None,
             }
@@ -103,6 +105,7 @@ fn describe_query(query: &QueryReport) -> Value {
         "rounds": query.rounds,
         "attempt_count": query.attempt_count,
         "plan": query.plan_json.as_ref().and_then(|text| text.parse::<Value>().ok()),
+        "trace": query.trace_json.as_ref().and_then(|text| text.parse::<Value>().ok()),
     })
 }
 
@@ -129,6 +132,11 @@ mod tests {
                 let response = find_resource(&node, role, path).await.unwrap().encode_message(true);
                 assert_eq!(response.contains("secret"), expected, "{response}");
             }
+        }
+        for (role, expected) in [(TestCluster::USER, true), ("viewer", false)] {
+            let response =
+                find_resource(&node, role, "/api/nodes/0/queries/1/trace").await.unwrap();
+            assert_eq!(response.encode_message(true).contains("\"lanes\":[{"), expected, "{role}");
         }
     }
 }

@@ -156,11 +156,7 @@ impl Binder<'_> {
                 Relation::new(query.plan, Some(&name), query.names)
             }
             CatalogRelation::Virtual { columns, rows } => {
-                let types = columns.iter().map(|column| column.data_type.clone());
-                let fields =
-                    types.map(|data_type| self.factory.columns.allocate_field(data_type)).collect();
-                let names = columns.into_iter().map(|column| column.name);
-                Relation::new(Plan::Values { fields, rows }, Some(&name), names)
+                self.build_virtual_relation(&name, columns, rows)
             }
         };
         if is_system {
@@ -176,6 +172,19 @@ impl Binder<'_> {
             self.hide_added_columns(ViewEnvironment::format_system_key(&name), &mut relation.scope);
         }
         Ok(relation)
+    }
+
+    pub(super) fn build_virtual_relation(
+        &mut self,
+        name: &str,
+        columns: Vec<crate::OutputColumn>,
+        rows: Vec<Vec<cutwise_types::Value>>,
+    ) -> Relation {
+        let types = columns.iter().map(|column| column.data_type.clone());
+        let fields =
+            types.map(|data_type| self.factory.columns.allocate_field(data_type)).collect();
+        let names = columns.into_iter().map(|column| column.name);
+        Relation::new(Plan::Values { fields, rows }, Some(name), names)
     }
 
     /// Removes the columns that the relation `name` got after the enclosing view was created.

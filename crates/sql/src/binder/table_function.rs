@@ -2,12 +2,13 @@
 
 use cutwise_algebra::Plan;
 use cutwise_expression::{Expr, Function};
-use cutwise_types::{Error, Result, SqlState};
+use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
 use super::Binder;
 use super::literal::build_integer;
 use super::scope::Relation;
+use crate::CatalogRelation;
 use crate::parser::fold_identifier;
 use crate::predicate::{build_not, count_nodes};
 
@@ -91,10 +92,29 @@ impl Binder<'_> {
         ))
     }
 
+    fn bind_system_function(&mut self, name: &str, arguments: &[&ast::Expr]) -> Result<Relation> {
+        let bind_argument =
+            |argument| self.bind_constant(argument, &DataType::BigInt, "the id of a query");
+        let mut values =
+            arguments.iter().copied().map(bind_argument).collect::<Result<Vec<_>>>()?;
+        if self.is_describing() {
+            values = vec![Value::Null; values.len().max(1)];
+        }
+        match self.context.call_system_function(name, &values)? {
+            CatalogRelation::Virtual { columns, rows } => {
+                Ok(self.build_virtual_relation(name, columns, rows))
+            }
+            _ => Err(Error::internal(format!("function {name} returned no rows of its own"))),
+        }
+    }
+
     pub(super) fn bind_table_function(&mut self, call: &TableCall) -> Result<Relation> {
         let TableCall { name, arguments, has_ordinality, alias } = call;
         if matches!(&**name, "marginals" | "most_probable_states") && !has_ordinality {
             return self.bind_inference(name, arguments);
+        }
+        if self.context.is_system_function(name) && !has_ordinality {
+            return self.bind_system_function(name, arguments);
         }
         let arity = if name == "unnest" { 1 } else { arguments.len().max(1) };
         let arrays =

@@ -1,6 +1,7 @@
 // Shows the selected query: its text, its error with the remedy, and its plan.
 
 import { createElement, formatCount, formatNumber, getElement } from "./common.js";
+import { offerTimeline } from "./timeline.js";
 
 const MAX_LISTED_LINKS = 6;
 /** By SQLSTATE, as in docs/errors.md. */
@@ -27,6 +28,7 @@ export function showDetail(map, query, note) {
   map.markNodes([]);
   getElement("detail").hidden = !query;
   getElement("plan").hidden = !query?.plan;
+  offerTimeline(map, query);
   if (query) {
     const attempts = query.attempt_count > 1 ? `, ${query.attempt_count} attempts` : "";
     getElement("detail-title").textContent = `Query ${query.id} on ${map.getNodeName(query.node)}: ${describeOutcome(query)}, ${formatNumber(query.duration_ms)} ms${attempts}`;
