@@ -41,7 +41,7 @@ pub(crate) fn write_column(writer: &mut BitWriter, column: &Column) {
             writer.write_gamma(GENERIC_TAG);
             write_values(writer, values);
         }
-        ColumnData::Interval { .. } => {
+        ColumnData::Interval { .. } | ColumnData::Array { .. } => {
             writer.write_gamma(GENERIC_TAG);
             write_values(writer, &column.to_values());
         }
@@ -87,9 +87,7 @@ fn read_non_null_values(reader: &mut BitReader<'_>, count: usize, depth: usize) 
     }
     Ok(match reader.read_gamma() {
         TEXT_TAG => read_texts(reader, count)?.into(),
-        GENERIC_TAG if depth < MAX_NESTING_DEPTH => {
-            Column::from_values(read_values(reader, count, depth)?)
-        }
+        GENERIC_TAG if depth < MAX_NESTING_DEPTH => read_values(reader, count, depth)?,
         tag => read_mapping(reader, tag)?.restore_values(read_integers(reader, count)?).into(),
     })
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use cutwise_types::{Column, ExactFloat, Interval, Numeric, Result, Value};
+use cutwise_types::simd::test_any;
+use cutwise_types::{ArrayDictionary, Column, ExactFloat, Interval, Numeric, Result, Value};
 use dashu_base::{BitTest, Sign, UnsignedAbs};
 use dashu_int::{IBig, UBig};
 
@@ -63,8 +64,11 @@ pub(crate) fn read_values(
     reader: &mut BitReader<'_>,
     count: usize,
     depth: usize,
-) -> Result<Vec<Value>> {
+) -> Result<Column> {
     let tags = read_indexes(reader, count, KINDS.len())?;
+    if !test_any(&tags, |tag| tag != Kind::Array as u32) {
+        return read_arrays(reader, count, depth);
+    }
     let mut counts = [0; KINDS.len()];
     tags.iter().for_each(|&tag| counts[tag as usize] += 1);
     let mut groups: [std::vec::IntoIter<Value>; KINDS.len()] = Default::default();
@@ -139,7 +143,7 @@ fn read_kind(
                 .map(restore)
                 .collect()
         }
-        Kind::Array => read_arrays(reader, count, depth),
+        Kind::Array => Ok(read_arrays(reader, count, depth)?.to_values()),
         Kind::Interval => {
             let restore = |((months, days), microseconds)| {
                 let (months, days) = (narrow_integer(months)?, narrow_integer(days)?);
@@ -175,18 +179,16 @@ fn write_arrays<'a>(writer: &mut BitWriter, arrays: impl Iterator<Item = &'a [Va
     write_integers(writer, &indexes);
 }
 
-fn read_arrays(reader: &mut BitReader<'_>, count: usize, depth: usize) -> Result<Vec<Value>> {
+fn read_arrays(reader: &mut BitReader<'_>, count: usize, depth: usize) -> Result<Column> {
     let distinct_count = count.saturating_sub(reader.read_length());
     let lengths = read_integers(reader, distinct_count)?;
     let element_count =
         (lengths.iter().try_fold(0usize, |sum, &length| sum.checked_add(length as usize)))
             .ok_or_else(|| create_malformed_error("an array length is out of range"))?;
     let elements = read_column(reader, element_count, depth + 1)?;
-    let mut elements = elements.iter();
-    let arrays: Vec<Arc<[Value]>> =
-        lengths.iter().map(|&length| elements.by_ref().take(length as usize).collect()).collect();
-    let indexes = read_indexes(reader, count, arrays.len())?;
-    Ok(indexes.iter().map(|&index| Value::Array(arrays[index as usize].clone())).collect())
+    let dictionary = ArrayDictionary::new(lengths.iter().map(|&length| length as usize), elements);
+    let codes = read_indexes(reader, count, dictionary.count_arrays())?;
+    Ok(Arc::new(dictionary).select_arrays(codes).into())
 }
 
 /// Writes the bit lengths, negated for negative values, and then the bits below each leading one.

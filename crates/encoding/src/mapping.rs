@@ -44,7 +44,10 @@ impl IntegerMapping {
                 (Self::Decimal { scale: *scale }, fill_nulls(mantissas, nulls))
             }
             ColumnData::Float(values) => map_floats(&fill_nulls(values, nulls)),
-            ColumnData::Text { .. } | ColumnData::Generic(_) | ColumnData::Interval { .. } => {
+            ColumnData::Text { .. }
+            | ColumnData::Generic(_)
+            | ColumnData::Interval { .. }
+            | ColumnData::Array { .. } => {
                 return None;
             }
         })

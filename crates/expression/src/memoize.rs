@@ -89,7 +89,10 @@ pub fn evaluate_distinct(
     }
     match input.data {
         ColumnData::Text { .. } => {}
-        ColumnData::Boolean(_) | ColumnData::Generic(_) | ColumnData::Interval { .. } => {
+        ColumnData::Boolean(_)
+        | ColumnData::Generic(_)
+        | ColumnData::Interval { .. }
+        | ColumnData::Array { .. } => {
             return Ok(None);
         }
         _ if cost < LOOKUP_COST => return Ok(None),

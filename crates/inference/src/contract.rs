@@ -6,7 +6,7 @@ use cutwise_runtime::{MemoryBudget, check_cancellation};
 use cutwise_types::Result;
 use foldhash::HashMap;
 use itertools::Itertools;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::allocation::{Allocation, GROWTH_FACTOR};
 use crate::plan::{MAX_TABLE_ENTRIES, create_width_error};
@@ -50,60 +50,95 @@ fn check_entry_count(entry_count: usize) -> Result<()> {
     Ok(())
 }
 
-/// Enumerates the joint states of `axes` without storing their products.
 fn contract_dense<W: Weight>(
     tables: &[Arc<Table<W>>],
     axes: &[Axis],
     kept_count: usize,
     memory: &MemoryBudget,
 ) -> Result<Table<W>> {
-    let steps = &compute_steps(tables, axes)[..];
-    let term_count = count_cells(&axes[kept_count..]);
-    let states = &mut SmallVec::<[u32; 16]>::from_elem(0, axes.len())[..];
-    let offsets = &mut SmallVec::<[usize; 8]>::from_elem(0, tables.len())[..];
     let (cell_count, mut allocation) = (count_cells(&axes[..kept_count]), Allocation::new(memory));
     allocation.reserve_bytes(cell_count * size_of::<W>())?;
-    let (mut weights, mut visited_count) = (Vec::with_capacity(cell_count), 0usize);
-    for _ in 0..cell_count {
-        let mut sum = W::default();
-        for _ in 0..term_count {
-            visited_count += 1;
-            if visited_count.is_multiple_of(TERMS_PER_CANCELLATION_CHECK) {
-                check_cancellation()?;
-            }
-            let mut product = tables[0].weights[offsets[0]].clone();
-            for (table, &offset) in tables[1..].iter().zip(&offsets[1..]) {
-                product = product.multiply(&table.weights[offset]);
-            }
-            sum = sum.add(&product);
-            if let Some(axis_index) = advance_states(states, axes) {
-                for (offset, &step) in offsets.iter_mut().zip(&steps[axis_index * tables.len()..]) {
-                    *offset = offset.wrapping_add_signed(step);
-                }
-            }
-        }
+    let operands: SmallVec<[_; 8]> =
+        tables.iter().map(|table| (&table.axes[..], &table.weights[..])).collect();
+    let mut weights = Vec::with_capacity(cell_count);
+    sum_products(&operands, axes, kept_count, |sum| {
         allocation.reserve_bytes(sum.estimate_heap_bytes())?;
         weights.push(sum);
-    }
+        Ok(())
+    })?;
     let axes = Axes::from_slice(&axes[..kept_count]);
     Ok(Table { axes, sparse_states: None, weights, reservation: allocation.into_reservation() })
 }
 
-/// For each axis and table, the change of the table's offset when that axis is incremented and all
-/// later axes wrap to zero.
-fn compute_steps<W>(tables: &[Arc<Table<W>>], axes: &[Axis]) -> SmallVec<[isize; 32]> {
-    let mut steps = smallvec![0; axes.len() * tables.len()];
-    for (table_index, table) in tables.iter().enumerate() {
-        let mut wrapped_offset = 0;
-        for (axis_index, axis) in axes.iter().enumerate().rev() {
-            let position = table.axes.iter().position(|own_axis| own_axis == axis);
-            let stride =
-                position.map_or(0, |position| count_cells(&table.axes[position + 1..]) as isize);
-            steps[axis_index * tables.len() + table_index] = stride - wrapped_offset;
-            wrapped_offset += stride * (axis.state_count as isize - 1);
+/// Multiplies dense `operands` over all their `axes`, without storing the products. Passes `output`
+/// the sum for each joint state of the first `kept_count` axes.
+#[inline]
+pub fn sum_products<W: Weight>(
+    operands: &[(&[Axis], &[W])],
+    axes: &[Axis],
+    kept_count: usize,
+    output: impl FnMut(W) -> Result<()>,
+) -> Result<()> {
+    // A constant operand count keeps the offsets in registers.
+    match operands.len() {
+        1 => sum_fixed_products(operands, [0; 1], axes, kept_count, output),
+        2 => sum_fixed_products(operands, [0; 2], axes, kept_count, output),
+        3 => sum_fixed_products(operands, [0; 3], axes, kept_count, output),
+        count => {
+            sum_fixed_products(operands, Offsets::from_elem(0, count), axes, kept_count, output)
         }
     }
-    steps
+}
+
+type Offsets = SmallVec<[usize; 8]>;
+
+/// `offsets` has a zero for each operand.
+#[inline]
+fn sum_fixed_products<W: Weight, O: AsRef<[usize]> + AsMut<[usize]> + Clone>(
+    operands: &[(&[Axis], &[W])],
+    mut offsets: O,
+    axes: &[Axis],
+    kept_count: usize,
+    mut output: impl FnMut(W) -> Result<()>,
+) -> Result<()> {
+    let operands = &operands[..offsets.as_ref().len()];
+    // For each axis and operand, the wrapping change of the offset when that axis is incremented and
+    // all later axes return to zero.
+    let steps = &mut SmallVec::<[O; 8]>::from_elem(offsets.clone(), axes.len())[..];
+    for (index, (own_axes, _)) in operands.iter().enumerate() {
+        let mut last_offset = 0usize;
+        for (axis, steps) in axes.iter().zip(&mut *steps).rev() {
+            let position = own_axes.iter().position(|own_axis| own_axis == axis);
+            let stride = position.map_or(0, |position| count_cells(&own_axes[position + 1..]));
+            steps.as_mut()[index] = stride.wrapping_sub(last_offset);
+            last_offset += stride * (axis.state_count as usize).saturating_sub(1);
+        }
+    }
+    if axes.iter().any(|axis| axis.state_count == 0) {
+        return (0..count_cells(&axes[..kept_count])).try_for_each(|_| output(W::default()));
+    }
+    let states = &mut SmallVec::<[u32; 16]>::from_elem(0, axes.len())[..];
+    let (mut sum, mut term_count) = (None::<W>, 0usize);
+    loop {
+        let mut product = operands[0].1[offsets.as_ref()[0]].clone();
+        for ((_, weights), &offset) in operands.iter().zip(offsets.as_ref()).skip(1) {
+            product = product.multiply(&weights[offset]);
+        }
+        let total = if let Some(sum) = sum.take() { sum.add(&product) } else { product };
+        let Some(axis_index) = advance_states(states, axes) else { return output(total) };
+        if axis_index < kept_count {
+            output(total)?;
+        } else {
+            sum = Some(total);
+        }
+        for (offset, &step) in offsets.as_mut().iter_mut().zip(steps[axis_index].as_ref()) {
+            *offset = offset.wrapping_add(step);
+        }
+        term_count += 1;
+        if term_count.is_multiple_of(TERMS_PER_CANCELLATION_CHECK) {
+            check_cancellation()?;
+        }
+    }
 }
 
 /// Starts from the sparsest table, and always joins the table with the least expected fan-out.

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use crate::contract::contract_tables;
-use crate::model::{Model, Variables, create_zero_model_error};
+use crate::model::{Model, Variable, Variables, create_zero_model_error};
 use crate::plan::{Cluster, MAX_STORED_ENTRIES, PlanOptions, create_width_error, plan_clusters};
 use crate::table::Table;
 use crate::weight::Weight;
@@ -50,13 +50,22 @@ impl<W> Overlay<W> {
 
 impl<W: Weight> Forest<W> {
     pub fn compile(model: Model<W>, options: &PlanOptions, memory: &MemoryBudget) -> Result<Self> {
+        Self::from_plan(model, |model| plan_clusters(model, options), memory)
+    }
+
+    /// The factors of `model` are the messages of the first clusters. Computes the others.
+    pub fn from_plan(
+        model: Model<W>,
+        plan: impl FnOnce(&Model<W>) -> Result<Vec<Cluster>>,
+        memory: &MemoryBudget,
+    ) -> Result<Self> {
         if model.factors.iter().any(|factor| factor.is_zero()) {
             return Err(create_zero_model_error());
         }
         let min_cluster_count = model.factors.len() + model.variables.list.len();
         let reservation =
             memory.reserve(model.estimate_bytes() + CLUSTER_BYTES * min_cluster_count)?;
-        let clusters = plan_clusters(&model, options)?;
+        let clusters = plan(&model)?;
         let mut eliminating_clusters = vec![None; model.variables.list.len()];
         for (index, cluster) in (0..).zip(&clusters) {
             if let Some(variable) = cluster.eliminated {
@@ -77,7 +86,9 @@ impl<W: Weight> Forest<W> {
             reservation,
         };
         forest.store_messages(memory)?;
-        forest.residual = Arc::new(forest.build_residual(memory)?);
+        let get_message = |&index: &u32| forest.get_message(index, &Overlay::new(memory));
+        let roots: Vec<_> = forest.residual_clusters.iter().map(get_message).try_collect()?;
+        forest.residual = Arc::new(build_residual(&roots, &forest.variables.list, memory)?);
         forest.reservation.grow(forest.residual.estimate_bytes())?;
         Ok(forest)
     }
@@ -110,24 +121,6 @@ impl<W: Weight> Forest<W> {
             self.messages.push(Some(message));
         }
         self.reservation.grow(unreserved_bytes)
-    }
-
-    fn build_residual(&self, memory: &MemoryBudget) -> Result<Model<W>> {
-        let scopes =
-            self.residual_clusters.iter().flat_map(|&index| &self.get_cluster(index).scope);
-        let variables: Variables = scopes
-            .unique()
-            .map(|&variable| self.variables.get_variable(variable).clone())
-            .sorted_by(|left, right| left.name.cmp(&right.name))
-            .collect();
-        let export_factor = |&index: &u32| {
-            let message = self.get_message(index, &Overlay::new(memory))?;
-            variables.import_table(&message, &self.variables, memory)
-        };
-        Ok(Model {
-            factors: self.residual_clusters.iter().map(export_factor).collect::<Result<_>>()?,
-            variables,
-        })
     }
 
     pub fn get_cluster(&self, index: u32) -> &Cluster {
@@ -186,4 +179,23 @@ impl<W: Weight> Forest<W> {
         let indicator = overlay.indicators.get(&index).cloned().map(Ok);
         indicator.into_iter().chain(inputs.map(|&input| self.get_message(input, overlay))).collect()
     }
+}
+
+/// Returns the model of `tables`, whose axes refer to `source`. Its variables are in the order of their names.
+pub fn build_residual<W: Weight>(
+    tables: &[Arc<Table<W>>],
+    source: &[Variable],
+    memory: &MemoryBudget,
+) -> Result<Model<W>> {
+    let axes = tables.iter().flat_map(|table| &table.axes);
+    let variables: Variables = (axes.map(|axis| axis.variable).unique())
+        .map(|variable| source[variable as usize].clone())
+        .sorted_by(|left, right| left.name.cmp(&right.name))
+        .collect();
+    let export_table = |table: &Arc<Table<W>>| {
+        let mut table = variables.import_table(table, source, memory)?;
+        table.cancel_common_weight();
+        Ok(Arc::new(table))
+    };
+    Ok(Model { factors: tables.iter().map(export_table).collect::<Result<_>>()?, variables })
 }

@@ -7,12 +7,13 @@
 //!
 //! A query recomputes only the messages on the paths from its evidence up to the root, and from
 //! the root down to its query variables (Shafer-Shenoy propagation, which never divides).
-//! The most probable joint state uses the same passes with the weights of `max_weight`.
+//! Marginals use the weights of `sum_weight`, and the most probable joint state those of `max_weight`.
 
 mod allocation;
 mod cache;
 mod contract;
 mod forest;
+mod index_lists;
 mod load;
 mod local_stage;
 mod max_weight;
@@ -22,10 +23,13 @@ mod ordering;
 mod plan;
 mod propagate;
 mod protocol;
+mod pruning;
 mod query;
+mod reduction;
 mod runs;
 mod sections;
 mod stage;
+mod sum_weight;
 mod table;
 mod weight;
 mod wire;

@@ -1,17 +1,22 @@
-//! Assembles runs of rows into a model, and validates each factor.
+//! Assembles runs of rows into flat arrays of factors, and validates each factor.
 
+use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_runtime::{MemoryBudget, Reservation};
-use cutwise_types::Result;
+use cutwise_types::{Result, Text};
 use foldhash::HashMap;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use itertools::Itertools;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::allocation::{Allocation, GROWTH_FACTOR};
+use crate::index_lists::{IndexLists, Interner};
 use crate::model::{Model, VARIABLE_BYTES, Variable, Variables};
 use crate::runs::{Run, create_factor_error, create_scope_error};
-use crate::table::{Axes, Indexes, Table};
+use crate::table::{Axes, Axis, Indexes, Table};
 use crate::weight::Weight;
 
 /// The memory charged for a row besides its states, and for a factor besides its rows.
@@ -20,197 +25,290 @@ const FACTOR_BYTES: usize = 400;
 const RESERVATION_STEP_BYTES: usize = 16 << 10;
 
 pub struct Loader {
-    variables: Variables,
-    factors: Vec<FactorRows>,
-    factor_indexes: HashMap<i64, usize>,
+    /// Its `rows` have the runs in their order of arrival.
+    factors: FactorList,
+    /// Indexes into `factors.variables`.
+    variable_indexes: HashTable<u32>,
+    /// For each variable, its states from 0 to 63. The others are in its `states`.
+    state_masks: Vec<u64>,
+    factor_ids: Interner,
+    run_factors: Vec<u32>,
     byte_count: usize,
-    reservation: Reservation,
-    memory: MemoryBudget,
 }
 
-#[derive(Default)]
-struct FactorRows {
-    id: i64,
-    scope: Indexes,
-    states: SmallVec<[i32; 8]>,
-    weights: SmallVec<[f64; 4]>,
+/// The rows of some factors, without an allocation for each.
+pub struct FactorList {
+    pub variables: Vec<Variable>,
+    pub scopes: IndexLists,
+    rows: RowLists,
+    reservation: Reservation,
+}
+
+struct RowLists {
+    /// For each list and for the end, the offsets into `states` and `weights`.
+    starts: Vec<(usize, usize)>,
+    states: Vec<i32>,
+    weights: Vec<f64>,
+}
+
+impl RowLists {
+    fn new() -> Self {
+        Self { starts: vec![(0, 0)], states: Vec::new(), weights: Vec::new() }
+    }
+
+    #[inline]
+    fn append_rows(&mut self, (states, weights): (&[i32], &[f64])) {
+        self.states.extend_from_slice(states);
+        self.weights.extend_from_slice(weights);
+    }
+
+    #[inline]
+    fn finish_list(&mut self) {
+        self.starts.push((self.states.len(), self.weights.len()));
+    }
+
+    #[inline]
+    fn get_rows(&self, index: usize) -> (&[i32], &[f64]) {
+        let (start, end) = (self.starts[index], self.starts[index + 1]);
+        (&self.states[start.0..end.0], &self.weights[start.1..end.1])
+    }
 }
 
 impl Loader {
     pub fn new(memory: &MemoryBudget) -> Self {
-        let (variables, factors, factor_indexes) = Default::default();
-        Self {
-            variables,
-            factors,
-            factor_indexes,
-            byte_count: 0,
-            reservation: memory.create_reservation(),
-            memory: memory.clone(),
-        }
+        let (variables, scopes, reservation) =
+            (Vec::new(), IndexLists::default(), memory.create_reservation());
+        let (variable_indexes, state_masks, factor_ids, run_factors) = Default::default();
+        let factors = FactorList { variables, scopes, rows: RowLists::new(), reservation };
+        Self { factors, variable_indexes, state_masks, factor_ids, run_factors, byte_count: 0 }
     }
 
     /// Leaves out the rows with the ascending `deleted_row_ids`.
     pub fn add_run(&mut self, run: &Run<'_>, deleted_row_ids: &[u64]) -> Result<()> {
-        let is_live =
-            |&row: &usize| deleted_row_ids.binary_search(&(run.first_row_id + row as u64)).is_err();
-        let (width, mut rows) =
-            (run.names.len(), (0..run.weights.len()).filter(is_live).peekable());
-        if rows.peek().is_none() {
+        let first_index = deleted_row_ids.partition_point(|&row_id| row_id < run.first_row_id);
+        let offsets = deleted_row_ids[first_index..].iter().map(|row_id| row_id - run.first_row_id);
+        let mut start = 0;
+        for offset in offsets.take_while(|&offset| offset < run.weights.len() as u64) {
+            self.add_rows(run, start..offset as usize)?;
+            start = offset as usize + 1;
+        }
+        self.add_rows(run, start..run.weights.len())
+    }
+
+    fn add_rows(&mut self, run: &Run<'_>, rows: Range<usize>) -> Result<()> {
+        if rows.is_empty() {
             return Ok(());
         }
-        let index = self.find_factor(run)?;
-        let factor = &mut self.factors[index];
-        for row in rows {
-            let states = &run.states[row * width..][..width];
-            for (&variable, &state) in factor.scope.iter().zip(states) {
-                // Skipping recent repeats keeps the list short; `build_model` removes the others.
-                let known_states = &mut self.variables.list[variable as usize].states;
-                if !known_states.iter().rev().take(8).contains(&state) {
-                    known_states.push(state);
+        let (factor, width) = (self.find_factor(run)?, run.names.len());
+        let states = &run.states[rows.start * width..rows.end * width];
+        for (position, &variable) in self.factors.scopes.get_list(factor).iter().enumerate() {
+            let mut mask = 0;
+            for &state in states[position..].iter().step_by(width) {
+                if let Some(bit) = 1u64.checked_shl(state as u32) {
+                    mask |= bit;
+                } else {
+                    // Skipping recent repeats keeps the list short; `finish_list` removes the others.
+                    let known_states = &mut self.factors.variables[variable as usize].states;
+                    if !known_states.iter().rev().take(8).contains(&state) {
+                        known_states.push(state);
+                    }
                 }
-                factor.states.push(state);
             }
-            factor.weights.push(run.weights[row]);
-            self.byte_count += ROW_BYTES + 8 * width;
+            self.state_masks[variable as usize] |= mask;
         }
-        if self.byte_count > self.reservation.get_byte_count() {
-            self.reservation.resize(self.byte_count + RESERVATION_STEP_BYTES)?;
+        self.byte_count += rows.len() * (ROW_BYTES + 8 * width);
+        self.factors.rows.append_rows((states, &run.weights[rows]));
+        self.factors.rows.finish_list();
+        self.run_factors.push(factor);
+        if self.byte_count > self.factors.reservation.get_byte_count() {
+            self.factors.reservation.resize(self.byte_count + RESERVATION_STEP_BYTES)?;
         }
         Ok(())
     }
 
     /// Returns the index of the factor of `run`, which is added if it is new.
-    fn find_factor(&mut self, run: &Run<'_>) -> Result<usize> {
+    fn find_factor(&mut self, run: &Run<'_>) -> Result<u32> {
+        let FactorList { variables, scopes, .. } = &mut self.factors;
+        let hash_name = |name: &Text| foldhash::fast::FixedState::default().hash_one(name);
         let intern_name = |&name: &&str| {
-            self.variables.find_index(name).unwrap_or_else(|| {
-                let variable =
-                    Variable { name: name.into(), states: SmallVec::new(), meeting_rank: None };
-                self.byte_count += VARIABLE_BYTES + name.len();
-                self.variables.add_variable(variable)
-            })
+            let (name, get_name) =
+                (Text::from(name), |&index: &u32| &variables[index as usize].name);
+            let is_match = |index: &u32| *get_name(index) == name;
+            match (self.variable_indexes)
+                .entry(hash_name(&name), is_match, |index| hash_name(get_name(index)))
+            {
+                Entry::Occupied(entry) => *entry.get(),
+                Entry::Vacant(entry) => {
+                    let index = *entry.insert(variables.len() as u32).get();
+                    self.byte_count += VARIABLE_BYTES + name.len();
+                    self.state_masks.push(0);
+                    variables.push(Variable { name, states: SmallVec::new(), meeting_rank: None });
+                    index
+                }
+            }
         };
-        let (id, scope) = (run.factor_id, run.names.iter().map(intern_name).collect());
-        let index = *self.factor_indexes.entry(id).or_insert(self.factors.len());
-        match self.factors.get(index) {
-            Some(factor) if factor.scope != scope => return Err(create_scope_error(id)),
-            Some(_) => {}
-            None => {
-                self.byte_count += FACTOR_BYTES;
-                self.factors.push(FactorRows { id, scope, ..FactorRows::default() });
+        let (factor, scope) =
+            (self.factor_ids.intern_key(run.factor_id), run.names.iter().map(intern_name));
+        if factor as usize == scopes.count_lists() {
+            scopes.add_list(scope);
+            self.byte_count += FACTOR_BYTES;
+        } else if !scope.eq(scopes.get_list(factor).iter().copied()) {
+            return Err(create_scope_error(run.factor_id));
+        }
+        Ok(factor)
+    }
+
+    pub fn finish_list(self) -> Result<FactorList> {
+        let Self { mut factors, state_masks, factor_ids, run_factors, .. } = self;
+        for (Variable { states, .. }, mut mask) in factors.variables.iter_mut().zip(state_masks) {
+            let has_other_states = !states.is_empty();
+            while mask != 0 {
+                states.push(mask.trailing_zeros() as i32);
+                mask &= mask - 1;
+            }
+            if has_other_states {
+                states.sort_unstable();
+                states.dedup();
             }
         }
-        Ok(index)
+        if run_factors.len() > factor_ids.keys.len() {
+            let runs = std::mem::replace(&mut factors.rows, RowLists::new());
+            let order = run_factors.into_iter().zip(0..).sorted_unstable().collect_vec();
+            for group in order.chunk_by(|left, right| left.0 == right.0) {
+                group.iter().for_each(|&(_, run)| factors.rows.append_rows(runs.get_rows(run)));
+                factors.rows.finish_list();
+            }
+        }
+        for (factor, &id) in (0..).zip(&factor_ids.keys) {
+            if let Some(states) = factors.find_duplicate_row(factor) {
+                let cause = format_args!("duplicate rows for states {states:?}");
+                return Err(create_factor_error(id, cause));
+            }
+        }
+        Ok(factors)
+    }
+}
+
+impl FactorList {
+    pub fn count_rows(&self, factor: u32) -> usize {
+        self.rows.get_rows(factor as usize).1.len()
+    }
+
+    #[inline]
+    pub fn get_axis(&self, variable: u32) -> Axis {
+        Axis { variable, state_count: self.variables[variable as usize].states.len() as u32 }
+    }
+
+    #[inline]
+    fn iterate_rows(&self, factor: u32) -> impl Iterator<Item = (&[i32], f64)> + Clone {
+        let (width, (states, weights)) =
+            (self.scopes.get_list(factor).len(), self.rows.get_rows(factor as usize));
+        weights
+            .iter()
+            .enumerate()
+            .map(move |(row, &weight)| (&states[row * width..][..width], weight))
+    }
+
+    fn find_duplicate_row(&self, factor: u32) -> Option<&[i32]> {
+        let rows = self.iterate_rows(factor).map(|(states, _)| states);
+        if rows.clone().is_sorted_by(|left, right| left.iter().lt(*right)) {
+            return None;
+        }
+        Some(rows.sorted_unstable().tuple_windows().find(|(left, right)| left == right)?.0)
+    }
+
+    #[inline]
+    fn find_state_index(&self, variable: u32, state: i32) -> u32 {
+        let states = &self.variables[variable as usize].states;
+        match states.get(state as usize) == Some(&state) {
+            true => state as u32,
+            false => states.partition_point(|&known_state| known_state < state) as u32,
+        }
+    }
+
+    /// `entries` are the variables of a row with their states.
+    #[inline]
+    fn convert_weight<W: Weight>(
+        &self,
+        entries: impl Iterator<Item = (u32, i32)>,
+        weight: f64,
+        precision: usize,
+    ) -> W {
+        let get_name = |(variable, state)| (&*self.variables[variable as usize].name, state);
+        W::from_double(weight, precision).assign_states(entries.map(get_name))
+    }
+
+    /// Stores the rows of `factor` in its dense `cells`, which must be zero.
+    #[inline]
+    pub fn fill_cells<W: Weight>(&self, factor: u32, precision: usize, cells: &mut [W]) {
+        let scope = self.scopes.get_list(factor);
+        for (states, weight) in self.iterate_rows(factor) {
+            let entries = scope.iter().copied().zip(states.iter().copied());
+            let cell = entries.clone().fold(0, |cell, (variable, state)| {
+                cell * self.get_axis(variable).state_count + self.find_state_index(variable, state)
+            });
+            cells[cell as usize] = self.convert_weight(entries, weight, precision);
+        }
     }
 
     /// Each variable of `evidence` leaves its factors, which keep the rows with its observed state,
     /// and gets a factor of its own.
     pub fn build_model<W: Weight>(
-        self,
+        &self,
         precision: usize,
         evidence: &[(String, i32)],
+        memory: &MemoryBudget,
     ) -> Result<Model<W>> {
-        let Self { mut variables, mut factors, memory, .. } = self;
-        factors.iter().try_for_each(FactorRows::check_duplicates)?;
-        for variable in &mut variables.list {
-            variable.states.sort_unstable();
-            variable.states.dedup();
-        }
+        let mut variables = Variables::from_iter(self.variables.iter().cloned());
         let observations = (evidence.iter())
             .filter_map(|(name, state)| Some((variables.find_index(name)?, *state)))
             .sorted_unstable()
             .dedup_by(|left, right| left.0 == right.0)
             .collect_vec();
-        if !observations.is_empty() {
-            let observed_states = observations.iter().copied().collect();
-            factors
-                .iter_mut()
-                .for_each(|factor| factor.remove_observed_variables(&observed_states));
-        }
+        let observed_states = HashMap::from_iter(observations.iter().copied());
+        let mut allocation = Allocation::new(memory);
+        let build_table = |factor| {
+            self.build_table(factor, &observed_states, precision, &mut allocation).map(Arc::new)
+        };
+        let mut factors: Vec<_> =
+            (0..self.scopes.count_lists() as u32).map(build_table).collect::<Result<_>>()?;
         for (variable, state) in observations {
-            variables.list[variable as usize].states = SmallVec::from_slice(&[state]);
-            factors.push(FactorRows {
-                id: 0,
-                scope: SmallVec::from_slice(&[variable]),
-                states: SmallVec::from_slice(&[state]),
-                weights: SmallVec::from_slice(&[1.0]),
-            });
+            variables.list[variable as usize].states = smallvec![state];
+            let weight = self.convert_weight([(variable, state)].into_iter(), 1.0, precision);
+            let axes = smallvec![variables.get_axis(variable)];
+            factors.push(Arc::new(Table::from_entries(axes, &[0], [weight])));
         }
-        let mut allocation = Allocation::new(&memory);
-        let factors = factors
-            .into_iter()
-            .map(|rows| rows.build_table(&variables, precision, &mut allocation).map(Arc::new));
-        Ok(Model { factors: factors.collect::<Result<_>>()?, variables })
-    }
-}
-
-impl FactorRows {
-    fn iterate_states(&self) -> impl Iterator<Item = &[i32]> {
-        let width = self.scope.len();
-        (0..self.weights.len()).map(move |row| &self.states[row * width..][..width])
-    }
-
-    fn check_duplicates(&self) -> Result<()> {
-        if self.iterate_states().is_sorted_by(|left, right| left < right) {
-            return Ok(());
-        }
-        match self
-            .iterate_states()
-            .sorted_unstable()
-            .tuple_windows()
-            .find(|(left, right)| left == right)
-        {
-            Some((states, _)) => Err(create_factor_error(
-                self.id,
-                format_args!("duplicate rows for states {states:?}"),
-            )),
-            None => Ok(()),
-        }
-    }
-
-    fn remove_observed_variables(&mut self, observed_states: &HashMap<u32, i32>) {
-        for position in (0..self.scope.len()).rev() {
-            let Some(&observed_state) = observed_states.get(&self.scope[position]) else {
-                continue;
-            };
-            let mut remainder = Self { id: self.id, scope: self.scope.clone(), ..Self::default() };
-            remainder.scope.remove(position);
-            for (states, &weight) in self.iterate_states().zip(&self.weights) {
-                if states[position] == observed_state {
-                    remainder.states.extend_from_slice(&states[..position]);
-                    remainder.states.extend_from_slice(&states[position + 1..]);
-                    remainder.weights.push(weight);
-                }
-            }
-            *self = remainder;
-        }
+        Ok(Model { factors, variables })
     }
 
     fn build_table<W: Weight>(
         &self,
-        variables: &Variables,
+        factor: u32,
+        observed_states: &HashMap<u32, i32>,
         precision: usize,
         allocation: &mut Allocation,
     ) -> Result<Table<W>> {
-        let axes: Axes = self.scope.iter().map(|&variable| variables.get_axis(variable)).collect();
-        allocation.reserve_bytes(Table::<W>::estimate_entry_bytes(&axes, self.weights.len()))?;
-        let find_state_index = |(state, &variable): (&i32, &u32)| {
-            variables
-                .get_variable(variable)
-                .states
-                .partition_point(|known_state| known_state < state) as u32
-        };
-        let state_indexes: SmallVec<[u32; 32]> =
-            self.states.iter().zip(self.scope.iter().cycle()).map(find_state_index).collect();
-        let convert_weight = |(row, &weight): (usize, &f64)| {
-            let names = self.scope.iter().map(|&variable| &*variables.get_variable(variable).name);
-            let states = self.states[row * self.scope.len()..].iter().copied();
-            W::from_double(weight, precision).assign_states(names.zip(states))
-        };
-        Ok(Table::from_entries(
-            axes,
-            &state_indexes,
-            self.weights.iter().enumerate().map(convert_weight),
-        ))
+        let scope = self.scopes.get_list(factor);
+        let is_free = |variable: &u32| !observed_states.contains_key(variable);
+        let axes: Axes =
+            scope.iter().copied().filter(is_free).map(|variable| self.get_axis(variable)).collect();
+        allocation
+            .reserve_bytes(Table::<W>::estimate_entry_bytes(&axes, self.count_rows(factor)))?;
+        let (mut state_indexes, mut weights) = (Indexes::new(), Vec::new());
+        for (states, weight) in self.iterate_rows(factor) {
+            let entries = scope.iter().copied().zip(states.iter().copied());
+            let is_consistent = |(variable, state)| {
+                observed_states.get(&variable).is_none_or(|&observed_state| observed_state == state)
+            };
+            if entries.clone().all(is_consistent) {
+                let entries = entries.filter(|(variable, _)| is_free(variable));
+                state_indexes.extend(
+                    entries.clone().map(|(variable, state)| self.find_state_index(variable, state)),
+                );
+                weights.push(self.convert_weight(entries, weight, precision));
+            }
+        }
+        Ok(Table::from_entries(axes, &state_indexes, weights))
     }
 }
 
@@ -226,18 +324,20 @@ mod tests {
     fn empty_cells_and_variable_names_are_charged_to_the_budget() {
         // A quarter of the cells have a row, and all 40,000 are allocated.
         let cells = (0..200 * 200).filter(|cell| (cell / 200 + cell) % 4 == 0);
-        let states: SmallVec<_> = cells.flat_map(|cell| [cell / 200, cell % 200]).collect();
+        let states: Vec<_> = cells.flat_map(|cell| [cell / 200, cell % 200]).collect();
         let long_name = "a".repeat(4 << 20);
         for (name, limit_bytes, expected) in [
             ("a", 4 << 20, Ok(())),
             ("a", 1 << 20, Err(SqlState::OUT_OF_MEMORY)),
             (&long_name, 4 << 20, Err(SqlState::OUT_OF_MEMORY)),
         ] {
-            let (names, weights) = (vec![name, "b"].into(), vec![1.0; 10_000].into());
+            let (names, weights) = (vec![name, "b"], vec![1.0; 10_000]);
             let run = Run { names, states: states.clone(), weights, ..Run::default() };
-            let mut loader = Loader::new(&MemoryBudget::new(limit_bytes));
-            let model = (loader.add_run(&run, &[]))
-                .and_then(|()| loader.build_model::<MaxWeight<FastWeight>>(128, &[]));
+            let memory = MemoryBudget::new(limit_bytes);
+            let mut loader = Loader::new(&memory);
+            let model = loader.add_run(&run, &[]).and_then(|()| {
+                loader.finish_list()?.build_model::<MaxWeight<FastWeight>>(128, &[], &memory)
+            });
             assert_eq!(model.map(drop).map_err(|error| error.state), expected);
         }
     }

@@ -94,12 +94,16 @@ impl<W: BoundedWeight> Weight for MaxWeight<W> {
         }
     }
 
-    fn append_suffix(&self, bytes: &mut Vec<u8>) {
+    fn append_suffix(&self, bytes: &mut Vec<u8>, _: bool) {
         bytes.extend(self.fingerprint.to_le_bytes());
         bytes.extend(self.tie_key.to_le_bytes());
     }
 
-    fn from_suffixed(bytes: &[u8], decode: impl FnOnce(&[u8]) -> WideWeight) -> Option<Self> {
+    fn from_suffixed(
+        bytes: &[u8],
+        _: bool,
+        decode: impl FnOnce(&[u8]) -> WideWeight,
+    ) -> Option<Self> {
         let (bytes, tie_key) = bytes.split_last_chunk()?;
         let (bytes, fingerprint) = bytes.split_last_chunk()?;
         Some(Self {

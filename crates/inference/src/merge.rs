@@ -41,8 +41,8 @@ impl<W: Weight> Merged<W> {
         for input in &inputs {
             for (factor, table) in &input.changed_factors {
                 let table =
-                    forest.variables.import_table(table, &input.residual.variables, memory)?;
-                changed_factors.push((offset + factor, table));
+                    forest.variables.import_table(table, &input.residual.variables.list, memory)?;
+                changed_factors.push((offset + factor, Arc::new(table)));
             }
             requested_factors.extend(input.requested_factors.iter().map(|factor| offset + factor));
             offset += input.residual.factors.len() as u32;
@@ -66,10 +66,10 @@ impl<W: Weight> Merged<W> {
                 .map(|(factor, table)| {
                     let table = source.variables.import_table(
                         &table,
-                        &self.propagation.forest.variables,
+                        &self.propagation.forest.variables.list,
                         self.propagation.get_memory(),
                     )?;
-                    Ok((factor - factors.start, table))
+                    Ok((factor - factors.start, Arc::new(table)))
                 })
                 .collect()
         };

@@ -53,10 +53,9 @@ impl<W: Weight> Model<W> {
         let variables: Variables =
             models.clone().flat_map(|model| &model.variables.list).map(import_variable).collect();
         let factors = models.flat_map(|model| {
-            model
-                .factors
-                .iter()
-                .map(|factor| variables.import_table(factor, &model.variables, memory))
+            model.factors.iter().map(|factor| {
+                variables.import_table(factor, &model.variables.list, memory).map(Arc::new)
+            })
         });
         Ok(Self { factors: factors.collect::<Result<_>>()?, variables })
     }
@@ -84,6 +83,11 @@ impl<W: Weight> ReservedModel<W> {
     pub fn new(model: Arc<Model<W>>, memory: &MemoryBudget) -> Result<Arc<Self>> {
         Ok(Arc::new(Self { _reservation: memory.reserve(model.estimate_bytes())?, model }))
     }
+}
+
+/// Applies `predicate` to the code of each variable.
+pub fn test_codes(variables: &[Variable], predicate: impl Fn(KeyCode) -> bool) -> Vec<bool> {
+    variables.iter().map(|variable| predicate(compute_text_code(&variable.name))).collect()
 }
 
 /// Tables that each refer to one factor of a model, by its index.
@@ -129,11 +133,6 @@ impl Variables {
         &self.list[index as usize]
     }
 
-    /// Applies `predicate` to the code of each variable.
-    pub fn test_codes(&self, predicate: impl Fn(KeyCode) -> bool) -> Vec<bool> {
-        self.list.iter().map(|variable| predicate(compute_text_code(&variable.name))).collect()
-    }
-
     pub fn get_axis(&self, variable: u32) -> Axis {
         Axis { variable, state_count: self.get_variable(variable).states.len() as u32 }
     }
@@ -142,11 +141,11 @@ impl Variables {
     pub fn import_table<W: Weight>(
         &self,
         table: &Table<W>,
-        source: &Self,
+        source: &[Variable],
         memory: &MemoryBudget,
-    ) -> Result<Arc<Table<W>>> {
+    ) -> Result<Table<W>> {
         let import_axis = |axis: &Axis| {
-            let name = &source.get_variable(axis.variable).name;
+            let name = &source[axis.variable as usize].name;
             let index = self.find_index(name).ok_or_else(|| {
                 Error::internal(format!("variable \"{name}\" is not in the receiving stage"))
             })?;
@@ -155,13 +154,13 @@ impl Variables {
         let axes: Axes = table.axes.iter().map(import_axis).collect::<Result<_>>()?;
         let get_states = |position: usize| {
             (
-                &source.get_variable(table.axes[position].variable).states,
+                &source[table.axes[position].variable as usize].states,
                 &self.get_variable(axes[position].variable).states,
             )
         };
         if (0..axes.len()).map(get_states).all(|(old_states, new_states)| old_states == new_states)
         {
-            return Ok(Arc::new(Table { axes, ..table.copy_table(memory)? }));
+            return Ok(Table { axes, ..table.copy_table(memory)? });
         }
         let (mut joint_states, mut weights) = (Vec::new(), Vec::new());
         let (mut scratch, mut allocation) = (Allocation::new(memory), Allocation::new(memory));
@@ -181,6 +180,6 @@ impl Variables {
             }
             Ok(())
         })?;
-        Table::allocate_from_entries(axes, &joint_states, weights, allocation).map(Arc::new)
+        Table::allocate_from_entries(axes, &joint_states, weights, allocation)
     }
 }

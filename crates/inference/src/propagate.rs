@@ -128,14 +128,11 @@ impl<W: Weight> Propagation<W> {
     pub fn export_residual(&self) -> Result<StageInput<W>> {
         let export_factor = |factor: u32| {
             let message = &self.overlay.messages[&self.forest.residual_clusters[factor as usize]];
-            Ok((
-                factor,
-                self.forest.residual.variables.import_table(
-                    message,
-                    &self.forest.variables,
-                    self.get_memory(),
-                )?,
-            ))
+            let (source, variables) =
+                (&self.forest.variables.list, &self.forest.residual.variables);
+            let mut table = variables.import_table(message, source, self.get_memory())?;
+            table.cancel_common_weight();
+            Ok((factor, Arc::new(table)))
         };
         let changed_factors = self.find_residual_factors(self.overlay.messages.keys());
         Ok(StageInput {
@@ -166,10 +163,10 @@ impl<W: Weight> Propagation<W> {
         for (factor, message) in residual_messages {
             let message = forest.variables.import_table(
                 message,
-                &forest.residual.variables,
+                &forest.residual.variables.list,
                 self.get_memory(),
             )?;
-            outside_messages.insert(forest.residual_clusters[*factor as usize], message);
+            outside_messages.insert(forest.residual_clusters[*factor as usize], Arc::new(message));
         }
         let (mut input_messages, mut overlay) = (Vec::new(), self.overlay.clone());
         for &index in self.requested.iter().sorted_unstable().rev() {

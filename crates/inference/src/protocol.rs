@@ -145,7 +145,7 @@ impl Participant<'_> {
         let context = self.context.clone();
         let (local, local_input) = run_compute(move || {
             let local = LocalPass::<W>::run_upward(&context)?;
-            let input = local.merged.propagation.export_residual()?;
+            let input = local.get_merged().propagation.export_residual()?;
             Ok((local, input))
         })
         .await?;
@@ -163,7 +163,7 @@ impl Participant<'_> {
             run_compute_unless(is_trivial, move || context.run_merge_stage(inputs, &versions))
                 .await?;
         locations.name_indexes.extend(&local.section_name_indexes);
-        for forest in [&local.merged.propagation.forest, &merged.propagation.forest] {
+        for forest in [&local.get_merged().propagation.forest, &merged.propagation.forest] {
             let names = self.context.iterate_names();
             locations
                 .name_indexes

@@ -17,10 +17,14 @@ use crate::model::create_zero_model_error;
 use crate::propagate::create_evidence_error;
 use crate::protocol::{Announcement, Participant};
 use crate::stage::RankContext;
+use crate::sum_weight::SumWeight;
 use crate::weight::{FastWeight, WideWeight};
 
 const PRECISION_GROWTH: usize = 8;
 const MAX_PRECISION: usize = 65_536;
+
+/// The weights of [`Attempt::FIRST`].
+pub(crate) type FirstWeight = SumWeight<FastWeight>;
 
 pub struct InferenceQuery {
     /// `None` if the rows were computed for this query. They then have only the model's columns.
@@ -126,8 +130,8 @@ async fn run_attempt(
         Participant { context, tree_channel, result_channel, coordinator: control_tree.root };
     let serve_attempt = async {
         match (attempt.is_max_product, attempt.precision) {
-            (false, FastWeight::PRECISION) => participant.serve_attempt::<FastWeight>().await,
-            (false, _) => participant.serve_attempt::<WideWeight>().await,
+            (false, FastWeight::PRECISION) => participant.serve_attempt::<FirstWeight>().await,
+            (false, _) => participant.serve_attempt::<SumWeight<WideWeight>>().await,
             (true, FastWeight::PRECISION) => {
                 participant.serve_attempt::<MaxWeight<FastWeight>>().await
             }

@@ -1,12 +1,16 @@
 //! Reads the rows of a factor model as runs, and validates each row.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
+use cutwise_holders::{KeyCode, compute_text_code};
 use cutwise_runtime::{check_cancellation, yield_if_preempted};
 use cutwise_segment::{BLOCK_ROW_COUNT, Part, TableSnapshot};
-use cutwise_types::{Batch, Column, ColumnData, Error, NodeId, Result, SqlState, TableId, Value};
-use serde::Deserialize;
-use smallvec::{Array, SmallVec};
+use cutwise_types::{
+    ArrayDictionary, Batch, Column, ColumnData, Error, NodeId, Result, SqlState, TableId,
+};
+
+use crate::index_lists::IndexLists;
 
 const MAX_FACTOR_VARIABLES: usize = 256;
 
@@ -25,10 +29,20 @@ pub struct ModelFragment<'a> {
 pub struct Run<'a> {
     pub first_row_id: u64,
     pub factor_id: i64,
-    pub names: SmallVec<[&'a str; 4]>,
+    pub names: Vec<&'a str>,
     /// Those of each row, concatenated.
-    pub states: SmallVec<[i32; 24]>,
-    pub weights: SmallVec<[f64; 8]>,
+    pub states: Vec<i32>,
+    pub weights: Vec<f64>,
+}
+
+/// The variables of the runs of one block.
+#[derive(Default)]
+pub struct ScopeBlock {
+    /// The `factor_id` and the row count of each run.
+    pub runs: Vec<(i64, u32)>,
+    /// For each run, indexes into `codes`.
+    pub scopes: IndexLists,
+    pub codes: Vec<KeyCode>,
 }
 
 pub fn create_factor_error(id: impl std::fmt::Display, cause: impl std::fmt::Display) -> Error {
@@ -42,9 +56,25 @@ pub fn create_scope_error(id: i64) -> Error {
 impl ModelFragment<'_> {
     /// Visits the live rows in ascending order of their row ids.
     pub(crate) fn visit_runs(&self, mut visit: impl FnMut(&Run<'_>) -> Result<()>) -> Result<()> {
+        self.visit_blocks(&self.column_indexes, |block| block.visit_runs(&mut visit))
+    }
+
+    /// As [`Self::visit_runs`], without reading the states and weights.
+    pub(crate) fn visit_scopes(
+        &self,
+        mut visit: impl FnMut(&ScopeBlock) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_blocks(&self.column_indexes[..2], |block| visit(&block.list_scopes()?))
+    }
+
+    fn visit_blocks(
+        &self,
+        column_indexes: &[usize],
+        mut visit: impl FnMut(&Block<'_>) -> Result<()>,
+    ) -> Result<()> {
         for part in &self.snapshot.parts {
             if !part.has_ascending_row_ids() {
-                self.visit_sorted_segment(part, &mut visit)?;
+                Self::visit_sorted_segment(part, column_indexes, &mut visit)?;
                 continue;
             }
             for start in (0..part.row_count()).step_by(BLOCK_ROW_COUNT) {
@@ -54,11 +84,11 @@ impl ModelFragment<'_> {
                 }
                 yield_if_preempted();
                 check_cancellation()?;
-                let batch = part.read(&self.column_indexes, rows.clone())?;
+                let batch = part.read(column_indexes, rows.clone())?;
                 let row_ids = Vec::from_iter(part.list_row_ids(rows.clone()));
                 let live_rows = part.find_live_rows(rows);
                 let live_rows = live_rows.unwrap_or_else(|| (0..batch.row_count as u32).collect());
-                visit_block(&batch, &row_ids, &live_rows, &mut visit)?;
+                visit(&Block::new(&batch, &row_ids, &live_rows))?;
             }
         }
         Ok(())
@@ -66,132 +96,259 @@ impl ModelFragment<'_> {
 
     /// Reads many rows at once, because consecutive ids may be in different blocks.
     fn visit_sorted_segment(
-        &self,
         part: &Part,
-        visit: &mut impl FnMut(&Run<'_>) -> Result<()>,
+        column_indexes: &[usize],
+        visit: &mut impl FnMut(&Block<'_>) -> Result<()>,
     ) -> Result<()> {
         const STEP_ID_COUNT: usize = 16 * BLOCK_ROW_COUNT;
         for start in (part.first_row_id..part.next_row_id()).step_by(STEP_ID_COUNT) {
             yield_if_preempted();
             check_cancellation()?;
             let row_ids = start..start + STEP_ID_COUNT as u64;
-            let (batch, row_ids) = part.read_in_id_order(&self.column_indexes, row_ids, false)?;
-            visit_block(&batch, &row_ids, &Vec::from_iter(0..batch.row_count as u32), visit)?;
+            let (batch, row_ids) = part.read_in_id_order(column_indexes, row_ids, false)?;
+            visit(&Block::new(&batch, &row_ids, &Vec::from_iter(0..batch.row_count as u32)))?;
         }
         Ok(())
     }
 }
 
-fn visit_block(
-    batch: &Batch,
-    row_ids: &[u64],
-    rows: &[u32],
-    visit: &mut impl FnMut(&Run<'_>) -> Result<()>,
-) -> Result<()> {
-    let [ids, names, states, weights] = std::array::from_fn(|index| &*batch.columns[index]);
-    let ids: Vec<Option<i64>> = ids.iter().map(|id| id.as_integer()).collect();
-    let continues_run = |&previous: &u32, &row: &u32| {
-        row_ids[row as usize] == row_ids[previous as usize] + 1
-            && ids[row as usize] == ids[previous as usize]
-            && (get_array(names, row).zip(get_array(names, previous)))
-                .is_some_and(|(left, right)| Arc::ptr_eq(left, right) || left == right)
-    };
-    for rows in rows.chunk_by(continues_run) {
-        let factor_id = ids[rows[0] as usize]
-            .ok_or_else(|| create_factor_error("NULL", "factor_id must not be NULL"))?;
-        let first_row_id = row_ids[rows[0] as usize];
-        let mut run = Run { first_row_id, factor_id, ..Run::default() };
-        for &row in rows {
-            let weight = weights.get_value(row as usize).as_float();
-            let outcome = match (get_array(names, row), get_array(states, row), weight) {
-                (Some(names), Some(states), Some(weight)) => run.add_row(names, states, weight),
-                _ => Err("variables, states and weight must not be NULL".into()),
-            };
-            outcome.map_err(|cause| create_factor_error(factor_id, cause))?;
-        }
-        visit(&run)?;
-    }
-    Ok(())
+/// Some rows of the model columns, or of the first two.
+struct Block<'a> {
+    batch: &'a Batch,
+    row_ids: &'a [u64],
+    /// Indexes into `batch` and `row_ids`.
+    rows: &'a [u32],
+    factor_ids: Cow<'a, [i64]>,
+    scopes: Arc<ArrayDictionary>,
+    scope_codes: Cow<'a, [u32]>,
 }
 
-fn get_array(column: &Column, row: u32) -> Option<&Arc<[Value]>> {
-    let ColumnData::Generic(values) = &column.data else { return None };
-    let Value::Array(elements) = &values[row as usize] else { return None };
-    (!column.is_null(row as usize)).then_some(elements)
+impl<'a> Block<'a> {
+    fn new(batch: &'a Batch, row_ids: &'a [u64], rows: &'a [u32]) -> Self {
+        let (scopes, scope_codes) = batch.columns[1].flatten_arrays();
+        Self {
+            batch,
+            row_ids,
+            rows,
+            factor_ids: get_integers(&batch.columns[0]),
+            scopes,
+            scope_codes,
+        }
+    }
+
+    /// Yields the `factor_id`, the scope's code and the rows of each run.
+    #[inline]
+    fn iterate_runs(&self) -> impl Iterator<Item = (i64, u32, &'a [u32])> {
+        let (ids, codes, row_ids) = (&*self.factor_ids, &*self.scope_codes, self.row_ids);
+        let continues_run = move |&previous: &u32, &row: &u32| {
+            let (previous, row) = (previous as usize, row as usize);
+            (ids[row] == ids[previous])
+                & (codes[row] == codes[previous])
+                & (row_ids[row] == row_ids[previous] + 1)
+        };
+        let runs =
+            self.rows.chunks(BLOCK_ROW_COUNT).flat_map(move |rows| rows.chunk_by(continues_run));
+        runs.map(move |rows| (ids[rows[0] as usize], codes[rows[0] as usize], rows))
+    }
+
+    fn check_nulls(&self) -> Result<()> {
+        for (index, column) in self.batch.columns.iter().enumerate() {
+            if let Some(nulls) = &column.nulls
+                && let Some(&row) = self.rows.iter().find(|&&row| nulls[row as usize])
+            {
+                return Err(match index {
+                    0 => create_factor_error("NULL", "factor_id must not be NULL"),
+                    _ => create_factor_error(
+                        self.factor_ids[row as usize],
+                        "variables, states and weight must not be NULL",
+                    ),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn get_name(&self, factor_id: i64, index: usize) -> Result<&str> {
+        let elements = &self.scopes.elements;
+        match &elements.data {
+            ColumnData::Text { dictionary, codes } if !elements.is_null(index) => {
+                Ok(&dictionary[codes[index] as usize])
+            }
+            _ => Err(create_factor_error(factor_id, "a variable is NULL")),
+        }
+    }
+
+    fn list_scopes(&self) -> Result<ScopeBlock> {
+        const UNSEEN: u32 = u32::MAX;
+        self.check_nulls()?;
+        let (name_codes, name_count) = match &self.scopes.elements.data {
+            ColumnData::Text { dictionary, codes } => (&codes[..], dictionary.len()),
+            _ => (&[][..], 0),
+        };
+        let (mut block, mut code_indexes) = (ScopeBlock::default(), vec![UNSEEN; name_count]);
+        for (factor_id, scope, rows) in self.iterate_runs() {
+            let range = self.scopes.get_range(scope);
+            for index in range.clone() {
+                let name = self.get_name(factor_id, index)?;
+                let code_index = &mut code_indexes[name_codes[index] as usize];
+                if *code_index == UNSEEN {
+                    *code_index = block.codes.len() as u32;
+                    block.codes.push(compute_text_code(name));
+                }
+            }
+            block.runs.push((factor_id, rows.len() as u32));
+            block.scopes.add_list(range.map(|index| code_indexes[name_codes[index] as usize]));
+        }
+        Ok(block)
+    }
+
+    fn visit_runs(&self, mut visit: impl FnMut(&Run<'_>) -> Result<()>) -> Result<()> {
+        self.check_nulls()?;
+        let (state_lists, state_codes) = self.batch.columns[2].flatten_arrays();
+        let convert_state = |(index, &state): (usize, &i64)| {
+            i32::try_from(state).ok().filter(|_| !state_lists.elements.is_null(index))
+        };
+        let states = Vec::from_iter(
+            get_integers(&state_lists.elements).iter().enumerate().map(convert_state),
+        );
+        let weights = match &self.batch.columns[3].data {
+            ColumnData::Float(weights) => weights,
+            _ => &Vec::from_iter(
+                self.batch.columns[3].iter().map(|weight| weight.as_float().unwrap_or(0.0)),
+            ),
+        };
+        let mut run = Run::default();
+        for (factor_id, scope, rows) in self.iterate_runs() {
+            (run.first_row_id, run.factor_id) = (self.row_ids[rows[0] as usize], factor_id);
+            run.clear_lists();
+            for index in self.scopes.get_range(scope) {
+                run.names.push(self.get_name(factor_id, index)?);
+            }
+            let mut rows = rows.iter().map(|&row| row as usize);
+            let outcome = run.check_names().and_then(|()| {
+                rows.try_for_each(|row| {
+                    run.add_row(&states[state_lists.get_range(state_codes[row])], weights[row])
+                })
+            });
+            outcome.map_err(|cause| create_factor_error(factor_id, cause))?;
+            visit(&run)?;
+        }
+        Ok(())
+    }
+}
+
+/// The integer of a NULL is arbitrary.
+fn get_integers(column: &Column) -> Cow<'_, [i64]> {
+    match &column.data {
+        ColumnData::Integer(integers) => integers.into(),
+        _ => column.iter().map(|value| value.as_integer().unwrap_or(i64::MAX)).collect(),
+    }
 }
 
 impl<'a> Run<'a> {
-    fn add_row(&mut self, names: &'a [Value], states: &[Value], weight: f64) -> Result<(), String> {
-        if weight < 0.0 || !weight.is_finite() {
+    #[inline]
+    fn check_names(&self) -> Result<(), String> {
+        let count = self.names.len();
+        if count > MAX_FACTOR_VARIABLES {
+            return Err(format!("{count} variables exceed the limit of {MAX_FACTOR_VARIABLES}"));
+        }
+        match (1..count).find(|&index| self.names[..index].contains(&self.names[index])) {
+            Some(index) => Err(format!("duplicate variable \"{}\"", self.names[index])),
+            None => Ok(()),
+        }
+    }
+
+    #[inline]
+    fn add_row(&mut self, states: &[Option<i32>], weight: f64) -> Result<(), String> {
+        if !(0.0..=f64::MAX).contains(&weight) {
             let problem = if weight < 0.0 { "negative" } else { "non-finite" };
             return Err(format!("{problem} weight {weight:?}"));
         }
-        let (name_count, state_count) = (names.len(), states.len());
+        let (name_count, state_count) = (self.names.len(), states.len());
         if name_count != state_count {
             return Err(format!(
                 "variables has length {name_count} but states has length {state_count}"
             ));
         }
-        if name_count > MAX_FACTOR_VARIABLES {
-            return Err(format!(
-                "{name_count} variables exceed the limit of {MAX_FACTOR_VARIABLES}"
-            ));
-        }
-        for name in &names[self.names.len()..] {
-            let name = name.as_text().ok_or("a variable is NULL")?;
-            if self.names.contains(&name) {
-                return Err(format!("duplicate variable \"{name}\""));
-            }
-            self.names.push(name);
-        }
         for state in states {
-            let state = state.as_integer().and_then(|state| i32::try_from(state).ok());
             self.states.push(state.ok_or("a state is NULL or not an INTEGER")?);
         }
         self.weights.push(weight);
         Ok(())
     }
 
-    /// The encoding starts with that of `first_row_id`.
-    pub fn encode_into(&self, output: &mut Vec<u8>) {
-        let fields = (
-            self.first_row_id,
-            self.factor_id,
-            &self.names[..],
-            &self.states[..],
-            &self.weights[..],
-        );
-        postcard::to_io(&fields, output).expect("writing to a vector cannot fail");
+    /// Appends the run, and returns the number of its bytes.
+    #[inline]
+    pub fn encode_into(&self, output: &mut Vec<u8>) -> usize {
+        let has_short_items = self.states.iter().fold(0, |bits, &state| bits | state as u32) <= 255
+            && self.names.iter().all(|name| name.len() <= 255);
+        let (start, width) = (output.len(), self.names.len() as u16);
+        output.extend_from_slice(&self.first_row_id.to_le_bytes());
+        output.extend_from_slice(&self.factor_id.to_le_bytes());
+        let counts = [self.weights.len() as u16, width << 1 | u16::from(has_short_items)];
+        output.extend_from_slice(counts.map(u16::to_le_bytes).as_flattened());
+        for name in &self.names {
+            match has_short_items {
+                true => output.push(name.len() as u8),
+                false => output.extend_from_slice(&(name.len() as u32).to_le_bytes()),
+            }
+            output.extend_from_slice(name.as_bytes());
+        }
+        match has_short_items {
+            true => output.extend(self.states.iter().map(|&state| state as u8)),
+            false => output.extend(self.states.iter().flat_map(|state| state.to_le_bytes())),
+        }
+        self.weights.iter().for_each(|weight| output.extend_from_slice(&weight.to_le_bytes()));
+        output.len() - start
     }
 
-    /// Overwrites this run with the first one of `bytes`, and returns the remaining bytes.
-    fn decode_from(&mut self, mut bytes: &'a [u8]) -> postcard::Result<&'a [u8]> {
-        ((self.first_row_id, self.factor_id), bytes) = postcard::take_from_bytes(bytes)?;
-        bytes = decode_list(bytes, &mut self.names)?;
-        bytes = decode_list(bytes, &mut self.states)?;
-        decode_list(bytes, &mut self.weights)
+    /// Overwrites this run with the first one of `bytes`, which it removes.
+    #[inline]
+    fn decode_from(&mut self, bytes: &mut &'a [u8]) -> Option<()> {
+        self.first_row_id = u64::from_le_bytes(take_array(bytes)?);
+        self.factor_id = i64::from_le_bytes(take_array(bytes)?);
+        let row_count = usize::from(u16::from_le_bytes(take_array(bytes)?));
+        let shape = usize::from(u16::from_le_bytes(take_array(bytes)?));
+        let (width, has_short_items) = (shape >> 1, shape & 1 == 1);
+        self.clear_lists();
+        for _ in 0..width {
+            let length = match has_short_items {
+                true => u8::from_le_bytes(take_array(bytes)?).into(),
+                false => u32::from_le_bytes(take_array(bytes)?),
+            };
+            self.names.push(str::from_utf8(bytes.split_off(..length as usize)?).ok()?);
+        }
+        if has_short_items {
+            let states = bytes.split_off(..row_count * width)?;
+            self.states.extend(states.iter().map(|&state| i32::from(state)));
+        } else {
+            let states = bytes.split_off(..4 * row_count * width)?.as_chunks().0;
+            self.states.extend(states.iter().map(|&state| i32::from_le_bytes(state)));
+        }
+        let weights = bytes.split_off(..8 * row_count)?.as_chunks().0;
+        self.weights.extend(weights.iter().map(|&weight| f64::from_le_bytes(weight)));
+        Some(())
+    }
+
+    fn clear_lists(&mut self) {
+        self.names.clear();
+        self.states.clear();
+        self.weights.clear();
     }
 }
 
-fn decode_list<'a, A: Array<Item: Deserialize<'a>>>(
-    bytes: &'a [u8],
-    list: &mut SmallVec<A>,
-) -> postcard::Result<&'a [u8]> {
-    let mut deserializer = postcard::Deserializer::from_bytes(bytes);
-    list.clear();
-    for _ in 0..usize::deserialize(&mut deserializer)? {
-        list.push(Deserialize::deserialize(&mut deserializer)?);
-    }
-    deserializer.finalize()
+#[inline]
+fn take_array<const LENGTH: usize>(bytes: &mut &[u8]) -> Option<[u8; LENGTH]> {
+    bytes.split_off(..LENGTH)?.try_into().ok()
 }
 
 /// Visits the concatenated outputs of [`Run::encode_into`].
 pub fn decode_runs(mut bytes: &[u8], mut visit: impl FnMut(&Run<'_>) -> Result<()>) -> Result<()> {
     let mut run = Run::default();
     while !bytes.is_empty() {
-        bytes = (run.decode_from(bytes)).map_err(|error| {
-            Error::corrupted(format!("a run of factor rows is malformed: {error}"))
-        })?;
+        (run.decode_from(&mut bytes))
+            .ok_or_else(|| Error::corrupted("a run of factor rows is malformed"))?;
         visit(&run)?;
     }
     Ok(())

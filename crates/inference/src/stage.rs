@@ -63,6 +63,13 @@ impl RankContext {
         Self { input, rank, attempt, meeting_ranks }
     }
 
+    /// Returns the context of this attempt at the first precision, if a higher one prunes its factors.
+    pub fn create_pruning_context(&self) -> Option<Self> {
+        let attempt = Attempt { precision: Attempt::FIRST.precision, ..self.attempt };
+        (attempt != self.attempt && !attempt.is_max_product && self.input.query.variables.is_some())
+            .then(|| Self::new(self.input.clone(), self.rank, attempt))
+    }
+
     pub fn get_slot(&self, role: Role) -> Version {
         Version::from_content(&(&self.input.query.stored_model, self.rank, self.attempt, role))
     }
@@ -79,6 +86,10 @@ impl RankContext {
     /// Returns the codes of the variables that other ranks hold too, in ascending order.
     pub fn list_shared_codes(&self) -> Vec<KeyCode> {
         self.meeting_ranks.keys().copied().collect()
+    }
+
+    pub fn is_shared(&self, code: KeyCode) -> bool {
+        self.meeting_ranks.contains_key(&code)
     }
 
     /// Returns the evidence that is applied to the rows, before any stage is compiled.

@@ -44,7 +44,7 @@ impl<W: PartialEq> PartialEq for Table<W> {
     }
 }
 
-fn is_sparse_shape(cell_count: usize, entry_count: usize) -> bool {
+pub fn is_sparse_shape(cell_count: usize, entry_count: usize) -> bool {
     cell_count > SMALL_CELL_COUNT.max(MAX_CELLS_PER_ENTRY * entry_count)
 }
 
@@ -54,6 +54,10 @@ pub fn count_cells(axes: &[Axis]) -> usize {
 }
 
 impl<W: Weight> Table<W> {
+    pub fn from_cells(axes: Axes, weights: Vec<W>) -> Self {
+        Self { axes, sparse_states: None, weights, reservation: None }
+    }
+
     /// Builds a table from its sparse form, and makes it dense if that wastes little.
     pub fn from_entries(
         axes: Axes,
@@ -72,7 +76,7 @@ impl<W: Weight> Table<W> {
                 cell * axis.state_count as usize + state as usize
             })] = weight;
         }
-        Self { axes, sparse_states: None, weights: cells, reservation: None }
+        Self::from_cells(axes, cells)
     }
 
     /// As [`Self::from_entries`]. `allocation` covers the heap bytes of `weights`.
@@ -113,6 +117,20 @@ impl<W: Weight> Table<W> {
 
     pub fn is_zero(&self) -> bool {
         self.weights.iter().all(W::is_zero)
+    }
+
+    /// If all nonzero weights are equal, makes them exactly 1. No marginal depends on the scale of a
+    /// table, so the factors that it sums then add no error, and their updates change no message.
+    pub fn cancel_common_weight(&mut self) {
+        let mut nonzero_weights = self.weights.iter().filter(|weight| !weight.is_zero());
+        if let Some(first) = nonzero_weights.clone().next()
+            && nonzero_weights.all(|weight| weight.is_equal(first))
+        {
+            let one = W::from_double(1.0, first.to_wide().precision);
+            for weight in self.weights.iter_mut().filter(|weight| !weight.is_zero()) {
+                weight.clone_from(&one);
+            }
+        }
     }
 
     /// Visits each nonzero weight with its joint state.

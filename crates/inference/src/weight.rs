@@ -31,17 +31,26 @@ pub trait Weight: Clone + Default + PartialEq + Send + Sync + 'static {
         self
     }
 
-    /// Returns the probability of a state with this weight, where `total` is over all states of its
-    /// variable. It is NULL if the precision is too low, and `None` if the result omits the state.
-    fn compute_share(&self, total: &Self) -> Option<Value> {
-        Some(round_probability(&self.to_wide(), &total.to_wide()).map_or(Value::Null, Value::Float))
+    /// Whether the exact values of two nonzero weights are known to be equal.
+    fn is_equal(&self, _other: &Self) -> bool {
+        false
     }
 
-    /// Appends what [`Self::to_wide`] leaves out.
-    fn append_suffix(&self, _bytes: &mut Vec<u8>) {}
+    /// Returns the probability of a state with this weight, where `total` is over all states of its
+    /// variable. It is NULL if the precision is too low, and `None` if the result omits the state.
+    fn compute_share(&self, _total: &Self) -> Option<Value> {
+        Some(Value::Null)
+    }
+
+    /// Appends what [`Self::to_wide`] leaves out. `is_exact` if the receiver gets the exact value.
+    fn append_suffix(&self, _bytes: &mut Vec<u8>, _is_exact: bool) {}
 
     /// Reverses [`Self::append_suffix`]. `decode` gets the bytes before the suffix.
-    fn from_suffixed(bytes: &[u8], decode: impl FnOnce(&[u8]) -> WideWeight) -> Option<Self> {
+    fn from_suffixed(
+        bytes: &[u8],
+        _is_exact: bool,
+        decode: impl FnOnce(&[u8]) -> WideWeight,
+    ) -> Option<Self> {
         Some(Self::from_wide(decode(bytes)))
     }
 }
@@ -96,6 +105,7 @@ impl BoundedWeight for WideWeight {
 
 /// The value `mantissa * 2^exponent`, with the top bit of a nonzero `mantissa` set.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[repr(C, packed(8))]
 pub struct FastWeight {
     mantissa: u128,
     exponent: i64,
@@ -105,6 +115,7 @@ pub struct FastWeight {
 impl FastWeight {
     pub const PRECISION: usize = 128;
 
+    #[inline]
     fn new(mantissa: u128, exponent: i64, truncation_count: u64) -> Self {
         if mantissa == 0 {
             return Self::default();
@@ -125,9 +136,10 @@ impl Weight for FastWeight {
         Self::new(mantissa, weight.exponent, weight.truncation_count)
     }
 
+    #[inline]
     fn from_double(value: f64, _: usize) -> Self {
         let (mantissa, exponent) = decompose_float(value);
-        Self::new(mantissa.unsigned_abs().into(), exponent.into(), 0)
+        Self::new(u128::from(mantissa.unsigned_abs()) << 64, i64::from(exponent) - 64, 0)
     }
 
     fn is_short(&self) -> bool {
@@ -287,16 +299,15 @@ impl Weight for WideWeight {
     }
 }
 
-/// Returns the correctly rounded `weight / total`, or `None` if the error bounds leave it undecided.
-fn round_probability(weight: &WideWeight, total: &WideWeight) -> Option<f64> {
+/// Returns the correctly rounded lower and upper bound of `weight / total`.
+pub fn round_probability(weight: &WideWeight, total: &WideWeight) -> [f64; 2] {
     let one = UBig::ONE << (total.precision - 2);
     let round_ratio = |weight_error: u64, total_error: u64| {
         let numerator = IBig::from(&weight.mantissa * (&one + weight_error));
         let denominator = IBig::from(&total.mantissa * (&one + total_error));
         FloatFormat::DOUBLE.round_ratio(&numerator, &denominator, weight.exponent - total.exponent)
     };
-    let lower = round_ratio(0, total.truncation_count);
-    (lower == round_ratio(weight.truncation_count, 0)).then_some(lower)
+    [round_ratio(0, total.truncation_count), round_ratio(weight.truncation_count, 0)]
 }
 
 #[cfg(test)]

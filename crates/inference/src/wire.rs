@@ -25,12 +25,13 @@ impl Version {
     }
 }
 
-/// A table, scaled by a power of two. No marginal depends on the scale of a table.
 #[derive(Serialize, Deserialize)]
 pub struct WireTable {
     variables: Vec<u32>,
     sparse_states: Option<Vec<u32>>,
     max_truncation_count: u64,
+    /// That of the least power of two above all weights.
+    max_exponent: i64,
     /// Each mantissa, and how many bits below that of the largest weight its top bit is.
     weights: Vec<(Box<[u8]>, u64)>,
 }
@@ -42,21 +43,20 @@ impl WireTable {
         let weights: Vec<WideWeight> = table.weights.iter().map(W::to_wide).collect();
         let nonzero_weights = weights.iter().filter(|weight| !weight.is_zero());
         let max_exponent = nonzero_weights.map(WideWeight::get_top_exponent).max().unwrap_or(0);
+        let max_truncation_count =
+            weights.iter().map(|weight| weight.truncation_count).max().unwrap_or(0);
         let encode_weight = |(weight, original): (&WideWeight, &W)| {
             let depth =
                 if weight.is_zero() { 0 } else { max_exponent.abs_diff(weight.get_top_exponent()) };
             let mut bytes = weight.mantissa.to_le_bytes().into_vec();
-            original.append_suffix(&mut bytes);
+            original.append_suffix(&mut bytes, max_truncation_count == 0);
             (bytes.into(), depth)
         };
         Self {
             variables: table.axes.iter().map(|axis| axis.variable).collect(),
             sparse_states: table.sparse_states.clone(),
-            max_truncation_count: weights
-                .iter()
-                .map(|weight| weight.truncation_count)
-                .max()
-                .unwrap_or(0),
+            max_truncation_count,
+            max_exponent,
             weights: weights.iter().zip(&table.weights).map(encode_weight).collect(),
         }
     }
@@ -70,9 +70,9 @@ impl WireTable {
             .filter(|axes| self.has_shape(axes))
             .ok_or_else(|| create_decoding_error("table"))?;
         let decode_weight = |(bytes, depth): &(Box<[u8]>, u64)| {
-            W::from_suffixed(bytes, |bytes| {
+            W::from_suffixed(bytes, self.max_truncation_count == 0, |bytes| {
                 let mantissa = UBig::from_le_bytes(bytes);
-                let exponent = -((depth + mantissa.bit_len() as u64) as i64);
+                let exponent = self.max_exponent - (depth + mantissa.bit_len() as u64) as i64;
                 WideWeight {
                     mantissa,
                     exponent,
@@ -88,7 +88,7 @@ impl WireTable {
 
     fn has_shape(&self, axes: &[Axis]) -> bool {
         /// Far above any exponent or count that a model can reach, and far below overflow.
-        const MAX_MAGNITUDE: u64 = 1 << 48;
+        const MAX_MAGNITUDE: u64 = 1 << 56;
         let has_valid_states = match &self.sparse_states {
             None => self.weights.len() == count_cells(axes),
             Some(states) => {
@@ -101,6 +101,7 @@ impl WireTable {
         };
         has_valid_states
             && self.max_truncation_count < MAX_MAGNITUDE
+            && self.max_exponent.unsigned_abs() < MAX_MAGNITUDE
             && self.weights.iter().all(|&(_, depth)| depth < MAX_MAGNITUDE)
     }
 }

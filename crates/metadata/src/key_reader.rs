@@ -9,7 +9,7 @@ use cutwise_expression::{ColumnId, Expr};
 use cutwise_holders::{KeyCode, NULL_CODE, compute_codes, compute_text_code};
 use cutwise_operators::{LocalContext, stream_local};
 use cutwise_segment::{PartRows, SEGMENT_ROW_COUNT, TableSnapshot};
-use cutwise_types::{Column, ColumnData, NodeSet, Result, Value};
+use cutwise_types::{Column, NodeSet, Result};
 
 /// Above the index of every stored column.
 const FIRST_DERIVED_COLUMN: u32 = 1 << 20;
@@ -97,18 +97,13 @@ fn build_scan(context: &LocalContext, source: &KeySource) -> Plan {
 
 /// Hashes an array once if consecutive rows share it, as the rows of one factor do.
 fn append_element_codes(arrays: &Column, codes: &mut Vec<KeyCode>) {
-    // A column in any other representation has only NULLs.
-    let ColumnData::Generic(values) = &arrays.data else { return };
-    let mut previous: &[Value] = &[];
-    for (row, value) in values.iter().enumerate() {
-        if let Some(elements) = value.as_array().filter(|_| !arrays.is_null(row))
-            && !std::ptr::eq(elements, previous)
-        {
-            previous = elements;
+    let ((dictionary, array_codes), mut previous) = (arrays.flatten_arrays(), None);
+    for (row, &code) in array_codes.iter().enumerate() {
+        if !arrays.is_null(row) && previous.replace(code) != Some(code) {
+            let elements =
+                dictionary.get_range(code).map(|index| dictionary.elements.get_value(index));
             codes.extend(
-                elements
-                    .iter()
-                    .map(|element| element.as_text().map_or(NULL_CODE, compute_text_code)),
+                elements.map(|element| element.as_text().map_or(NULL_CODE, compute_text_code)),
             );
         }
     }

@@ -191,7 +191,9 @@ fn hash_cell(column: &Column, row: usize) -> u64 {
         ColumnData::Text { dictionary, codes } => {
             xxh3_64(dictionary[codes[row] as usize].as_bytes())
         }
-        ColumnData::Interval { .. } => hash_serialized(&column.get_value(row)),
+        ColumnData::Interval { .. } | ColumnData::Array { .. } => {
+            hash_serialized(&column.get_value(row))
+        }
         ColumnData::Generic(values) => {
             let hash = match &values[row] {
                 Value::Boolean(value) => Some((*value).into()),

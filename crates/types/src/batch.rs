@@ -127,6 +127,10 @@ fn is_valid_column(column: &Column, row_count: usize) -> bool {
             ColumnData::Text { dictionary, codes } => {
                 codes.iter().all(|&code| (code as usize) < dictionary.len())
             }
+            ColumnData::Array { dictionary, codes } => {
+                dictionary.is_valid(codes)
+                    && is_valid_column(&dictionary.elements, dictionary.elements.len())
+            }
             ColumnData::Generic(values) => values
                 .iter()
                 .enumerate()

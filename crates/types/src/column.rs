@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::simd::{map_pairs, map_slice};
-use crate::{Interval, Numeric, Text, Value, find_set_indexes};
+use crate::{ArrayDictionary, Interval, Numeric, Text, Value, find_set_indexes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Column {
@@ -40,6 +40,12 @@ pub enum ColumnData {
         has_days: bool,
         lengths: Vec<i64>,
     },
+    /// Arrays of integers or of texts, as they are decoded. `dictionary` may have duplicate or unused
+    /// entries.
+    Array {
+        dictionary: Arc<ArrayDictionary>,
+        codes: Vec<u32>,
+    },
 }
 
 /// The index that makes [`Column::take_or_null`] output NULL.
@@ -59,6 +65,7 @@ macro_rules! map_rows {
                 ColumnData::Text { dictionary: dictionary.clone(), codes: $body }
             }
             ColumnData::Generic($rows) => ColumnData::Generic($body),
+            ColumnData::Array { dictionary, codes: $rows } => dictionary.select_arrays($body),
             ColumnData::Interval { has_days, lengths: $rows } => {
                 ColumnData::Interval { has_days: *has_days, lengths: $body }
             }
@@ -111,7 +118,7 @@ impl Column {
             ColumnData::Integer(values) => values.len(),
             ColumnData::Float(values) => values.len(),
             ColumnData::Decimal { mantissas, .. } => mantissas.len(),
-            ColumnData::Text { codes, .. } => codes.len(),
+            ColumnData::Text { codes, .. } | ColumnData::Array { codes, .. } => codes.len(),
             ColumnData::Generic(values) => values.len(),
             ColumnData::Interval { lengths, .. } => lengths.len(),
         }
@@ -146,6 +153,9 @@ impl Column {
                 Value::Text(dictionary[codes[row] as usize].clone())
             }
             ColumnData::Generic(values) => values[row].clone(),
+            ColumnData::Array { dictionary, codes } => {
+                dictionary.get_values()[codes[row] as usize].clone()
+            }
             ColumnData::Interval { has_days, lengths } => {
                 Value::Interval(Interval::from_length(lengths[row], *has_days))
             }
@@ -198,6 +208,9 @@ impl Column {
                 4 * codes.len() + entries.map(Text::estimate_bytes).sum::<usize>()
             }
             ColumnData::Generic(values) => values.iter().map(Value::estimate_bytes).sum(),
+            ColumnData::Array { dictionary, codes } => {
+                size_of::<Value>() * codes.len() + dictionary.estimate_bytes()
+            }
             _ => 8 * self.len(),
         };
         data_bytes + self.nulls.as_ref().map_or(0, Vec::len)

@@ -1,5 +1,6 @@
 //! SQL values, columns, identifiers and errors.
 
+mod array_dictionary;
 mod batch;
 pub mod calendar;
 mod column;
@@ -25,6 +26,7 @@ mod time_zone;
 mod uuid;
 mod value;
 
+pub use array_dictionary::ArrayDictionary;
 pub use batch::Batch;
 pub use column::{Column, ColumnData, NULL_INDEX};
 pub use compare::{canonicalize_float, compare_floats, compare_rows, compare_texts};

@@ -5,6 +5,7 @@
 //! error, and the call is then evaluated for each distinct value or each row.
 
 mod arithmetic;
+mod array;
 mod cast;
 mod comparison;
 mod datetime;
@@ -117,6 +118,9 @@ fn apply_to_non_null_rows(call: &Call<'_>, inputs: &[Datum], nulls: &[bool]) -> 
 
 fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Column> {
     use Function::*;
+    if let Some(column) = array::compute_array_function(call.function, inputs) {
+        return Some(column);
+    }
     let data = match (call.function, inputs) {
         (IsNull | IsNotNull, [input]) => {
             let is_negated = call.function == IsNotNull;
@@ -211,6 +215,7 @@ fn classify_rows(column: &Column) -> Option<(Vec<u32>, usize)> {
         ColumnData::Text { dictionary, codes } if dictionary.len() <= 4 * codes.len() => {
             (codes.clone(), dictionary.len())
         }
+        ColumnData::Array { dictionary, codes } => (codes.clone(), dictionary.count_arrays()),
         ColumnData::Boolean(values) => (values.iter().map(|&value| value.into()).collect(), 2),
         ColumnData::Integer(values) => classify_integers(values)?,
         ColumnData::Decimal { mantissas, .. } => classify_integers(mantissas)?,

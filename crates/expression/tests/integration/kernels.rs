@@ -1,9 +1,13 @@
 //! Evaluation over columns equals evaluation of each row by itself.
 
+use std::sync::Arc;
+
 use cutwise_expression::{
     ColumnId, Expr, Resolver, evaluate, evaluate_constant, evaluate_predicate, fold_constants,
 };
-use cutwise_types::{Batch, DataType, Interval, Numeric, Result, TimeZone, Value, parse_value};
+use cutwise_types::{
+    Batch, Column, DataType, Interval, Numeric, Result, TimeZone, Value, parse_value,
+};
 use itertools::Itertools;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -26,6 +30,15 @@ fn evaluate_row(expr: &Expr, row: &[Value]) -> Result<Value> {
     }))
 }
 
+/// Returns a column of arrays in the representation that a decoder gives it.
+fn flatten_arrays(column: &Column) -> Column {
+    if !column.iter().any(|value| value.as_array().is_some()) {
+        return column.clone();
+    }
+    let (dictionary, codes) = column.flatten_arrays();
+    Column::new(dictionary.select_arrays(codes.into_owned()), column.nulls.clone())
+}
+
 fn check_rows(expr: &Expr, rows: &[Vec<Value>], column_count: usize) {
     let ids = (0..column_count as u32).map(ColumnId).collect_vec();
     let batch = Batch::from_rows(column_count, rows);
@@ -37,6 +50,10 @@ fn check_rows(expr: &Expr, rows: &[Vec<Value>], column_count: usize) {
         _ => results.into_iter().collect(),
     };
     assert_eq!(actual, expected, "{expr} on {rows:?}");
+    let flat_columns = batch.columns.iter().map(|column| Arc::new(flatten_arrays(column)));
+    let flat_batch = Batch::new(flat_columns.collect(), rows.len());
+    let flat_actual = evaluate(expr, &ids, &flat_batch).map(|column| column.to_values());
+    assert_eq!(flat_actual.ok(), actual.ok(), "{expr} on flat {rows:?}");
     let Ok(expected) = expected else { return assert!(expr.can_fail(), "{expr} on {rows:?}") };
     if let Ok(folded) = fold_constants(expr.clone()) {
         assert_eq!(

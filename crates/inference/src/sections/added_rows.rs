@@ -4,6 +4,7 @@
 //! query decodes only the blocks that changed since the last one.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,25 +12,41 @@ use cutwise_holders::{KeyCode, compute_text_code};
 use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_segment::{BLOCK_ROW_COUNT, Part, PartRows, SnapshotVersion, TableSnapshot};
 use cutwise_types::Result;
+use itertools::Itertools;
 use roaring::RoaringBitmap;
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::build::SectionFile;
+use super::layout::SectionFile;
 use crate::runs::ModelFragment;
 
 /// The blocks are kept while they take at most the memory limit divided by this.
 const MEMORY_DIVISOR: usize = 32;
-const RUN_OVERHEAD_BYTES: usize = 48;
 
 /// By the version of the block's live rows.
 pub type AddedBlocks = BTreeMap<SnapshotVersion, Arc<AddedRows>>;
 
 pub struct AddedRows {
     /// Encoded runs. Each joins the section of its `factor_id`, so a factor is never in two sections.
-    pub runs: Vec<(u32, Vec<u8>)>,
-    /// Each variable of `runs` with the run's section, and with its section in the file. That is
-    /// `None` for a new variable and for one on a boundary.
-    pub variable_sections: Vec<(KeyCode, Option<u32>)>,
+    runs: Vec<u8>,
+    /// In ascending order of sections.
+    pub sections: Vec<SectionRuns>,
+    /// The variables that `runs` bring to another section than the file has them in, with both sections.
+    pub opened_codes: Vec<(u32, KeyCode)>,
     reservation: Reservation,
+}
+
+pub struct SectionRuns {
+    pub section: u32,
+    /// The sum of the hashes of the runs.
+    pub digest: u128,
+    range: Range<usize>,
+}
+
+impl AddedRows {
+    pub fn find_runs(&self, section: u32) -> Option<&[u8]> {
+        let index = self.sections.binary_search_by_key(&section, |runs| runs.section).ok()?;
+        Some(&self.runs[self.sections[index].range.clone()])
+    }
 }
 
 impl SectionFile {
@@ -67,28 +84,43 @@ impl SectionFile {
         fragment: ModelFragment<'_>,
         memory: &MemoryBudget,
     ) -> Result<AddedRows> {
-        let [mut factor_map, mut variable_map] =
-            [&self.footer.factor_sections, &self.footer.variable_sections]
-                .map(|map| map.open_reader(&self.content));
-        let (mut runs, mut variable_sections) = (Vec::new(), Vec::new());
+        let mut factor_map = self.footer.factor_sections.open_reader(&self.content);
+        let (mut runs_by_section, mut occurrences) = (BTreeMap::new(), Vec::new());
         fragment.visit_runs(|run| {
-            let (section, mut bytes) = (factor_map.find_range(run.factor_id)?, Vec::new());
-            run.encode_into(&mut bytes);
-            runs.push((section, bytes));
-            variable_sections
-                .extend(run.names.iter().map(|name| (compute_text_code(name), Some(section))));
+            let section = factor_map.find_range(run.factor_id)?;
+            let (bytes, digest) = runs_by_section.entry(section).or_insert((Vec::new(), 0u128));
+            let length = run.encode_into(bytes);
+            *digest = digest.wrapping_add(xxh3_128(&bytes[bytes.len() - length..]));
+            occurrences.extend(run.names.iter().map(|name| (compute_text_code(name), section)));
             Ok(())
         })?;
-        variable_sections.sort_unstable();
-        variable_sections.dedup();
-        for (code, section) in variable_sections.clone() {
-            let file_section = variable_map.find_exact(code)?;
-            variable_sections.extend((file_section != section).then_some((code, file_section)));
+        let (mut runs, mut sections, mut opened_codes) = (Vec::new(), Vec::new(), Vec::new());
+        for (section, (bytes, digest)) in runs_by_section {
+            sections.push(SectionRuns {
+                section,
+                digest,
+                range: runs.len()..runs.len() + bytes.len(),
+            });
+            runs.extend(bytes);
         }
-        let run_bytes: usize =
-            runs.iter().map(|(_, bytes)| RUN_OVERHEAD_BYTES + bytes.capacity()).sum();
-        let reservation = memory.reserve(run_bytes + size_of_val(&variable_sections[..]))?;
-        Ok(AddedRows { runs, variable_sections, reservation })
+        let (mut locator, mut boundaries) = (self.open_variable_locator(), BTreeMap::new());
+        for (code, section) in occurrences.into_iter().sorted_unstable().dedup() {
+            let file_section = locator.find_section(code)?;
+            if file_section == Some(section) {
+                continue;
+            }
+            let boundary = match boundaries.entry(section) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    entry.insert(self.get_section(section).read_boundary(&self.content)?)
+                }
+            };
+            if boundary.binary_search(&code).is_err() {
+                opened_codes.extend(file_section.into_iter().chain([section]).zip([code; 2]));
+            }
+        }
+        let byte_count = runs.len() + size_of_val(&sections[..]) + size_of_val(&opened_codes[..]);
+        Ok(AddedRows { runs, sections, opened_codes, reservation: memory.reserve(byte_count)? })
     }
 }
 

@@ -1,86 +1,41 @@
-//! The section file of one snapshot of a fragment, and its construction.
+//! Builds the section file of one snapshot of a fragment.
 //!
-//! One scan builds the factor graph and spills the rows. The graph is partitioned. A few passes
-//! over the spilled rows then collect the sections, each of which is compiled for its summary.
+//! One scan builds the factor graph, which is partitioned. A second scan distributes the rows to their
+//! sections, and each is compiled for its summary. The same partitioning then groups the sections,
+//! level by level, until few are left.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
+use bytes::Bytes;
 use cutwise_disk::Disk;
 use cutwise_holders::KeyCode;
 use cutwise_runtime::{MemoryBudget, check_cancellation, encode_message, yield_if_preempted};
-use cutwise_segment::SnapshotVersion;
-use cutwise_types::{Error, Result, SqlState};
-use parking_lot::Mutex;
-use roaring::RoaringTreemap;
-use serde::{Deserialize, Serialize};
+use cutwise_types::{Result, SqlState};
+use itertools::Itertools;
 
-use super::added_rows::AddedBlocks;
-use super::changes::{SectionChange, compile_section, encode_summary};
-use super::file::{Extent, FileContent, FileWriter, read_footer};
+use super::compile::{SectionCompiler, SectionInput, decode_summary};
+use super::file::{Extent, FileWriter};
 use super::graph::{FactorGraph, GraphBuilder};
 use super::key_map::{KeyMap, KeyMapWriter};
+use super::layout::{Footer, SectionFile, SectionLayout};
 use super::partition::{Partition, partition_factors};
-use super::summaries::ChangedSummaries;
-use super::validation::{ComparedRows, RecentRows, identify_part};
-use crate::query::Attempt;
+use super::validation::{RecentRows, identify_part};
+use crate::index_lists::Interner;
+use crate::query::{Attempt, FirstWeight};
 use crate::runs::ModelFragment;
-use crate::weight::FastWeight;
-use crate::wire::Version;
 
-const SPILL_CHUNK_BYTES: usize = 256 << 10;
-/// The rows that one pass collects may take this share of the memory limit.
-const MEMORY_DIVISOR: usize = 6;
-
-#[derive(Serialize, Deserialize)]
-pub struct Footer {
-    pub column_indexes: [usize; 4],
-    pub row_ids: RoaringTreemap,
-    /// The parts that the rows were read from.
-    pub source_parts: BTreeSet<SnapshotVersion>,
-    pub sections: Vec<SectionLayout>,
-    /// By the code of each variable that is in one section only.
-    pub variable_sections: KeyMap,
-    pub factor_sections: KeyMap,
-    pub row_sections: KeyMap,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct SectionLayout {
-    pub runs: Extent,
-    /// The codes of the boundary variables, in ascending order.
-    pub boundary: Extent,
-    /// `None` if the section is invalid. A query then compiles it, and reports the error.
-    pub summary: Option<Extent>,
-}
-
-pub struct SectionFile {
-    pub content: FileContent,
-    pub footer: Footer,
-    /// Covers the checksums of all extents.
-    pub version: Version,
-    pub compared_rows: Mutex<ComparedRows>,
-    /// `None` if an earlier process built the file.
-    pub recent_rows: Option<RecentRows>,
-    pub added_blocks: Mutex<AddedBlocks>,
-    /// Of [`Attempt::FIRST`].
-    pub changed_summaries: ChangedSummaries,
-}
+/// The rows of incomplete sections are written when they take the memory limit divided by the first
+/// number, or the second number of bytes.
+const MEMORY_DIVISOR: usize = 12;
+const MAX_BUFFERED_BYTES: usize = 128 << 20;
+/// A section with this many small summaries compiles about as fast as one with rows.
+const MAX_CHILD_COUNT: u32 = 32;
+const ROWS_PER_CHILD: u32 = 32;
+/// A larger summary counts as several children.
+const SMALL_SUMMARY_BYTES: usize = 4096;
 
 impl SectionFile {
-    pub fn open(content: FileContent) -> Result<Self> {
-        let (footer, footer_bytes) = read_footer(&content)?;
-        let version = Version::from_content(&footer_bytes);
-        Ok(Self {
-            content,
-            footer,
-            version,
-            compared_rows: Mutex::default(),
-            recent_rows: None,
-            added_blocks: Mutex::default(),
-            changed_summaries: ChangedSummaries::default(),
-        })
-    }
-
     pub fn build(
         fragment: ModelFragment<'_>,
         section_row_count: u32,
@@ -88,210 +43,218 @@ impl SectionFile {
         name: &str,
         memory: &MemoryBudget,
     ) -> Result<Self> {
-        let mut reservation = memory.create_reservation();
-        let mut builder = GraphBuilder::new();
-        // The spill takes the file's name until it is opened, so a crash leaves no other file.
-        let mut writer = FileWriter::create(disk, name)?;
-        let (mut chunks, mut chunk) = (Vec::new(), Vec::new());
-        let row_ids = fragment.snapshot.list_live_row_ids();
-        let mut recent_rows = RecentRows::new(&row_ids, memory)?;
-        fragment.visit_runs(|run| {
-            recent_rows.add_run(run);
-            chunk.extend(builder.add_run(run)?.to_le_bytes());
-            chunk.extend([0; 4]);
-            let start = chunk.len();
-            run.encode_into(&mut chunk);
-            let length = (chunk.len() - start) as u32;
-            chunk[start - 4..start].copy_from_slice(&length.to_le_bytes());
-            if chunk.len() >= SPILL_CHUNK_BYTES {
-                chunks.push(writer.append_extent(&chunk)?);
-                chunk.clear();
-                reservation.resize(builder.estimate_bytes())?;
-            }
-            Ok(())
+        let (mut builder, mut reservation) = (GraphBuilder::default(), memory.create_reservation());
+        fragment.visit_scopes(|scopes| {
+            builder.add_scopes(scopes)?;
+            reservation.resize(builder.estimate_bytes())
         })?;
-        chunks.push(writer.append_extent(&chunk)?);
-        let spill = SpilledRuns { content: writer.finish_file()?, chunks };
-
-        let graph = builder.finish_graph()?;
-        reservation.resize(graph.estimate_bytes())?;
+        let (graph, factor_ids) = builder.finish_graph();
+        reservation.resize(graph.estimate_bytes() + factor_ids.estimate_bytes())?;
         let partition = partition_factors(&graph, section_row_count, memory)?;
         let _partition_reservation = memory.reserve(size_of_val(&partition.factor_sections[..]))?;
+
+        let (sections, variable_sections, boundaries) = Default::default();
         let writer = FileWriter::create(disk, name)?;
-        let mut assembler = Assembler { writer, spill, partition, memory };
-        let factor_sections = assembler.write_factor_map(&graph.factor_ids)?;
-        let (variable_sections, boundaries) = assembler.write_variable_map(graph)?;
-        drop(reservation);
-        let (row_sections, section_lengths) = assembler.write_row_map()?;
-        let footer = Footer {
+        let mut assembler = Assembler { writer, sections, variable_sections, boundaries, memory };
+        let factor_sections = assembler.write_factor_map(&factor_ids.keys, &partition)?;
+        let row_counts = assembler.add_level(graph, &partition)?;
+        reservation.resize(factor_ids.estimate_bytes())?;
+        let row_ids = fragment.snapshot.list_live_row_ids();
+        let mut recent_rows = RecentRows::new(&row_ids, memory)?;
+        let row_sections = assembler.write_rows(
+            fragment,
+            &factor_ids,
+            &partition,
+            row_counts,
+            &mut recent_rows,
+        )?;
+        drop((factor_ids, reservation));
+
+        let child_count = (section_row_count / ROWS_PER_CHILD).clamp(2, MAX_CHILD_COUNT);
+        let mut level = 0..assembler.sections.len();
+        while level.len() > child_count as usize
+            && assembler.group_sections(level.clone(), child_count)?
+        {
+            level = level.end..assembler.sections.len();
+        }
+        let Assembler { mut writer, sections, variable_sections, .. } = assembler;
+        let invalid_sections = sections.iter().positions(|section| section.summary.is_none());
+        writer.append_footer(&Footer {
             column_indexes: fragment.column_indexes,
             row_ids,
             source_parts: fragment.snapshot.parts.iter().map(identify_part).collect(),
-            sections: assembler.write_sections(&section_lengths, &boundaries)?,
+            roots: level.map(|section| section as u32).collect(),
+            invalid_sections: invalid_sections.map(|section| section as u32).collect(),
+            sections,
             variable_sections,
             factor_sections,
             row_sections,
-        };
-        assembler.writer.append_footer(&footer)?;
-        Ok(Self { recent_rows: Some(recent_rows), ..Self::open(assembler.writer.finish_file()?)? })
-    }
-}
-
-/// Each record of a chunk is the index of a factor, a length and an encoded run.
-struct SpilledRuns {
-    content: FileContent,
-    chunks: Vec<Extent>,
-}
-
-impl SpilledRuns {
-    /// Visits each encoded run with its section.
-    fn visit_runs(
-        &self,
-        partition: &Partition,
-        mut visit: impl FnMut(u32, &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        for chunk in &self.chunks {
-            yield_if_preempted();
-            check_cancellation()?;
-            let chunk = chunk.read_bytes(&self.content)?;
-            let mut records = &chunk[..];
-            while let Some((factor, rest)) = records.split_first_chunk()
-                && let Some((length, rest)) = rest.split_first_chunk()
-            {
-                let run;
-                (run, records) = rest.split_at(u32::from_le_bytes(*length) as usize);
-                visit(partition.factor_sections[u32::from_le_bytes(*factor) as usize], run)?;
-            }
-        }
-        Ok(())
+        })?;
+        Ok(Self { recent_rows: Some(recent_rows), ..Self::open(writer.open_content()?)? })
     }
 }
 
 struct Assembler<'a> {
     writer: FileWriter<'a>,
-    spill: SpilledRuns,
-    partition: Partition,
+    sections: Vec<SectionLayout>,
+    variable_sections: Vec<KeyMap>,
+    boundaries: Vec<Vec<KeyCode>>,
     memory: &'a MemoryBudget,
 }
 
 impl Assembler<'_> {
-    fn write_factor_map(&mut self, factor_ids: &[i64]) -> Result<KeyMap> {
-        let _reservation = self.memory.reserve(size_of::<(i64, u32)>() * factor_ids.len())?;
-        let mut map = KeyMapWriter::default();
-        for (id, section) in sort_entries(factor_ids, &self.partition.factor_sections) {
-            map.add_range(&mut self.writer, id, section)?;
-        }
-        map.finish_map(&mut self.writer)
+    fn write_factor_map(&mut self, factor_ids: &[i64], partition: &Partition) -> Result<KeyMap> {
+        let entries = factor_ids.iter().copied().zip(partition.factor_sections.iter().copied());
+        KeyMap::write_unordered(&mut self.writer, entries, false, self.memory)
     }
 
-    /// Also returns the boundary of each section.
-    fn write_variable_map(&mut self, graph: FactorGraph) -> Result<(KeyMap, Vec<Vec<KeyCode>>)> {
+    /// Appends the sections of `partition` without their content, and returns their row counts.
+    fn add_level(&mut self, graph: FactorGraph, partition: &Partition) -> Result<Vec<u64>> {
         const NO_SECTION: u32 = u32::MAX;
         const SEVERAL_SECTIONS: u32 = u32::MAX - 1;
-        let codes = &graph.variable_codes;
-        let _reservation = self.memory.reserve((size_of::<(i64, u32)>() + 4) * codes.len())?;
-        let occurrences =
-            (0..).zip(&self.partition.factor_sections).flat_map(|(factor, &section)| {
-                graph
-                    .scopes
-                    .get_list(factor)
-                    .iter()
-                    .map(move |&variable| (variable as usize, section))
-            });
-        let mut sections = vec![NO_SECTION; codes.len()];
-        for (variable, section) in occurrences.clone() {
-            let is_only_section = [NO_SECTION, section].contains(&sections[variable]);
-            sections[variable] = if is_only_section { section } else { SEVERAL_SECTIONS };
-        }
-        let mut boundaries = vec![Vec::new(); self.partition.section_count];
-        for (variable, section) in
-            occurrences.filter(|&(variable, _)| sections[variable] == SEVERAL_SECTIONS)
-        {
-            let boundary = &mut boundaries[section as usize];
-            if let Err(index) = boundary.binary_search(&codes[variable]) {
-                boundary.insert(index, codes[variable]);
+        let (codes, first_section) = (&graph.variable_codes, self.sections.len() as u32);
+        let _reservation = self.memory.reserve(size_of::<u32>() * codes.len())?;
+        let mut sections = vec![NO_SECTION; graph.variable_count];
+        let mut boundaries = vec![Vec::new(); partition.section_count];
+        let mut row_counts = vec![0; partition.section_count];
+        for (factor, &section) in (0..).zip(&partition.factor_sections) {
+            row_counts[section as usize] += u64::from(graph.row_counts[factor as usize]);
+            for &variable in graph.scopes.get_list(factor) {
+                let first = &mut sections[variable as usize];
+                if [NO_SECTION, section].contains(first) {
+                    *first = section;
+                    continue;
+                }
+                let code = codes[variable as usize];
+                let holders = [section, std::mem::replace(first, SEVERAL_SECTIONS)];
+                for holder in holders.into_iter().filter(|&holder| holder != SEVERAL_SECTIONS) {
+                    let boundary = &mut boundaries[holder as usize];
+                    if let Err(index) = boundary.binary_search(&code) {
+                        boundary.insert(index, code);
+                    }
+                }
             }
         }
         yield_if_preempted();
         check_cancellation()?;
-        let mut map = KeyMapWriter::default();
-        for (code, section) in sort_entries(codes, &sections) {
-            if section != SEVERAL_SECTIONS {
-                map.add_exact(&mut self.writer, code, section)?;
-            }
+        let entries = codes.iter().zip(sections).filter(|entry| entry.1 != SEVERAL_SECTIONS);
+        let entries = entries.map(|(&code, section)| (code, first_section + section));
+        let map = KeyMap::write_unordered(&mut self.writer, entries, true, self.memory)?;
+        self.variable_sections.push(map);
+        for boundary in &boundaries {
+            let boundary = self.writer.append_extent(&encode_message(boundary))?;
+            let (runs, children, parent, summary) = Default::default();
+            self.sections.push(SectionLayout { runs, children, parent, boundary, summary });
         }
-        Ok((map.finish_map(&mut self.writer)?, boundaries))
+        self.boundaries.extend(boundaries);
+        Ok(row_counts)
     }
 
-    /// Also returns the encoded length of the runs of each section.
-    fn write_row_map(&mut self) -> Result<(KeyMap, Vec<usize>)> {
-        let (mut map, mut lengths) =
-            (KeyMapWriter::default(), vec![0; self.partition.section_count]);
-        self.spill.visit_runs(&self.partition, |section, run| {
-            lengths[section as usize] += run.len();
-            let first_row_id: u64 =
-                postcard::from_bytes(run).map_err(|error| Error::internal(error.to_string()))?;
-            map.add_range(&mut self.writer, first_row_id as i64, section)
-        })?;
-        Ok((map.finish_map(&mut self.writer)?, lengths))
-    }
-
-    fn write_sections(
+    /// Writes the rows and the summaries of the lowest level, and returns the map of row ids.
+    fn write_rows(
         &mut self,
-        lengths: &[usize],
-        boundaries: &[Vec<KeyCode>],
-    ) -> Result<Vec<SectionLayout>> {
-        let mut layouts = Vec::with_capacity(lengths.len());
-        while layouts.len() < lengths.len() {
-            let (first_section, mut reservation) =
-                (layouts.len(), self.memory.create_reservation());
-            let mut buffers = Vec::new();
-            while let Some(&length) = lengths.get(first_section + buffers.len())
-                && reservation.get_byte_count() <= self.memory.get_limit_bytes() / MEMORY_DIVISOR
-            {
-                reservation.grow(length)?;
-                buffers.push(Vec::with_capacity(length));
-            }
-            self.spill.visit_runs(&self.partition, |section, run| {
-                if let Some(buffer) =
-                    buffers.get_mut((section as usize).wrapping_sub(first_section))
-                {
-                    buffer.extend_from_slice(run);
+        fragment: ModelFragment<'_>,
+        factor_ids: &Interner,
+        partition: &Partition,
+        mut missing_row_counts: Vec<u64>,
+        recent_rows: &mut RecentRows,
+    ) -> Result<KeyMap> {
+        let max_buffered_bytes =
+            MAX_BUFFERED_BYTES.min(self.memory.get_limit_bytes() / MEMORY_DIVISOR);
+        let (mut buffers, mut buffered_bytes) = (vec![Vec::new(); partition.section_count], 0);
+        let (mut row_map, mut factor) = (KeyMapWriter::default(), 0);
+        let mut reservation = self.memory.create_reservation();
+        fragment.visit_runs(|run| {
+            factor = factor_ids.find_key(run.factor_id, factor);
+            let section = partition.factor_sections[factor as usize] as usize;
+            row_map.add_range(&mut self.writer, run.first_row_id as i64, section as u32)?;
+            recent_rows.add_run(run);
+            buffered_bytes += run.encode_into(&mut buffers[section]);
+            missing_row_counts[section] -= run.weights.len() as u64;
+            if missing_row_counts[section] == 0 {
+                let runs = Bytes::from(std::mem::take(&mut buffers[section]));
+                buffered_bytes -= runs.len();
+                self.sections[section].runs.push(self.writer.append_extent(&runs)?);
+                // The rows are still in the CPU's cache.
+                if self.sections[section].runs.len() == 1 {
+                    self.write_summary(
+                        section,
+                        SectionInput::load_rows(&[runs], &[], self.memory),
+                    )?;
                 }
-                Ok(())
-            })?;
-            for (runs, boundary) in buffers.into_iter().zip(&boundaries[first_section..]) {
-                layouts.push(self.write_section(&runs, boundary)?);
+            } else if buffered_bytes > max_buffered_bytes {
+                for (layout, runs) in self.sections.iter_mut().zip(&mut buffers) {
+                    if !runs.is_empty() {
+                        layout.runs.push(self.writer.append_extent(&std::mem::take(runs))?);
+                    }
+                }
+                buffered_bytes = 0;
+            } else if 2 * buffered_bytes > reservation.get_byte_count() {
+                reservation.resize(2 * (buffered_bytes + max_buffered_bytes / 8))?;
+            }
+            Ok(())
+        })?;
+        drop(reservation);
+        let content = self.writer.open_content()?;
+        for section in 0..self.sections.len() {
+            if self.sections[section].summary.is_none() {
+                let runs = self.sections[section].read_runs(&content)?;
+                self.write_summary(section, SectionInput::load_rows(&runs, &[], self.memory))?;
             }
         }
-        Ok(layouts)
+        row_map.finish_map(&mut self.writer)
     }
 
-    fn write_section(&mut self, runs: &[u8], boundary: &[KeyCode]) -> Result<SectionLayout> {
-        let change = SectionChange::default();
-        let summary = match compile_section::<FastWeight>(
-            runs,
-            boundary,
-            &change,
-            Attempt::FIRST,
-            &[],
-            self.memory,
-        ) {
-            Ok(forest) => Some(self.writer.append_extent(&encode_summary(&forest))?),
-            Err(error)
-                if [SqlState::DATA_EXCEPTION, SqlState::LIMIT_EXCEEDED].contains(&error.state) =>
-            {
-                None
-            }
-            Err(error) => return Err(error),
+    /// Adds a level above `level`, and returns true, unless it would have nearly as many sections.
+    fn group_sections(&mut self, level: Range<usize>, child_count: u32) -> Result<bool> {
+        let describe_section = |section: usize| {
+            let length = self.sections[section].summary.as_ref().map_or(0, Extent::get_length);
+            (&self.boundaries[section][..], 1 + (length / SMALL_SUMMARY_BYTES) as u32)
         };
-        let boundary = self.writer.append_extent(&encode_message(&boundary))?;
-        Ok(SectionLayout { summary, boundary, runs: self.writer.append_extent(runs)? })
+        let graph = FactorGraph::from_boundaries(level.clone().map(describe_section));
+        let partition = partition_factors(&graph, child_count, self.memory)?;
+        if 3 * partition.section_count > 2 * level.len() {
+            return Ok(false);
+        }
+        self.add_level(graph, &partition)?;
+        for (child, &group) in level.clone().zip(&partition.factor_sections) {
+            self.sections[child].parent = Some(level.end as u32 + group);
+            self.sections[level.end + group as usize].children.push(child as u32);
+        }
+        let content = self.writer.open_content()?;
+        for section in level.end..self.sections.len() {
+            let children = self.sections[section].children.iter();
+            let extents = children.map(|&child| self.sections[child as usize].summary.as_ref());
+            let Some(extents) = extents.collect::<Option<Vec<_>>>() else { continue };
+            let load_summary =
+                |extent: &Extent| decode_summary(&extent.read_bytes(&content)?, Attempt::FIRST);
+            let summaries = extents.into_iter().map(load_summary).try_collect();
+            self.write_summary(section, summaries.map(SectionInput::Summaries))?;
+        }
+        Ok(true)
     }
-}
 
-fn sort_entries(keys: &[i64], sections: &[u32]) -> Vec<(i64, u32)> {
-    let mut entries: Vec<_> = keys.iter().copied().zip(sections.iter().copied()).collect();
-    entries.sort_unstable_by_key(|entry| entry.0);
-    entries
+    /// Leaves an invalid section without a summary.
+    fn write_summary(
+        &mut self,
+        section: usize,
+        input: Result<SectionInput<FirstWeight>>,
+    ) -> Result<()> {
+        let compiler = SectionCompiler {
+            boundary: &self.boundaries[section],
+            opened_codes: &BTreeSet::new(),
+            attempt: Attempt::FIRST,
+            evidence: &[],
+            memory: self.memory,
+        };
+        match input.and_then(|input| compiler.compute_summary(&input)) {
+            Ok(summary) => {
+                self.sections[section].summary = Some(self.writer.append_extent(&summary)?)
+            }
+            Err(error)
+                if [SqlState::DATA_EXCEPTION, SqlState::LIMIT_EXCEEDED].contains(&error.state) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
 }

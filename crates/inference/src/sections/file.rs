@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The last byte is the format version. A file of another version is built again.
-const HEADER: &[u8] = b"CWMS\x03";
+const HEADER: &[u8] = b"CWMS\x04";
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 /// The offset and the checksum of the footer.
 const TRAILER_BYTES: usize = 16;
@@ -27,6 +27,10 @@ pub struct Extent {
 }
 
 impl Extent {
+    pub fn get_length(&self) -> usize {
+        self.range.len()
+    }
+
     pub fn read_bytes(&self, file: &FileContent) -> Result<Bytes> {
         let bytes = file.read_range(self.range.clone())?;
         (xxh3_64(&bytes) == self.checksum).then_some(bytes).ok_or_else(|| {
@@ -76,7 +80,8 @@ impl<'a> FileWriter<'a> {
         self.append_bytes([range.start as u64, checksum].map(u64::to_le_bytes).as_flattened())
     }
 
-    pub fn finish_file(mut self) -> Result<FileContent> {
+    /// Returns what has been written so far.
+    pub fn open_content(&mut self) -> Result<FileContent> {
         self.flush_buffer()?;
         open_content(self.disk, self.name)
     }

@@ -1,205 +1,76 @@
 //! Which factors have which variables, in a few bytes for each.
 
-use std::hash::BuildHasher;
-
-use cutwise_holders::compute_text_code;
+use cutwise_holders::KeyCode;
 use cutwise_types::{Error, Result, SqlState};
-use foldhash::quality::FixedState;
 
-use crate::runs::{Run, create_scope_error};
-
-/// The runs whose variables are looked up together, so that their cache misses overlap.
-const BATCH_RUN_COUNT: usize = 256;
-
-/// Loads the items at `indexes` into the CPU's cache. The loads are independent, so they overlap.
-pub fn prefetch_items<T: Copy>(items: &[T], indexes: &[u32]) {
-    for &index in indexes {
-        std::hint::black_box(
-            items.get((index as usize).min(items.len().saturating_sub(1))).copied(),
-        );
-    }
-}
-
-/// Lists of indexes in one allocation.
-pub struct IndexLists {
-    /// List `i` is `items[offsets[i]..offsets[i + 1]]`.
-    offsets: Vec<u32>,
-    items: Vec<u32>,
-}
-
-impl IndexLists {
-    pub fn count_lists(&self) -> usize {
-        self.offsets.len() - 1
-    }
-
-    pub fn get_list(&self, index: u32) -> &[u32] {
-        &self.items
-            [self.offsets[index as usize] as usize..self.offsets[index as usize + 1] as usize]
-    }
-
-    /// Concatenates the lists at `indexes`, after prefetching them.
-    pub fn gather_lists(&self, indexes: &[u32]) -> Vec<u32> {
-        for &index in indexes {
-            prefetch_items(&self.items, &[self.offsets[index as usize]]);
-        }
-        indexes.iter().flat_map(|&index| self.get_list(index)).copied().collect()
-    }
-
-    pub fn estimate_bytes(&self) -> usize {
-        size_of::<u32>() * (self.offsets.len() + self.items.len())
-    }
-
-    /// Returns, for each item below `item_count`, the lists that have it.
-    pub fn transpose(&self, item_count: usize) -> Self {
-        let mut offsets = vec![0; item_count + 1];
-        self.items.iter().for_each(|&item| offsets[item as usize] += 1);
-        (1..=item_count).for_each(|index| offsets[index] += offsets[index - 1]);
-        let mut items = vec![0; self.items.len()];
-        for list in (0..self.count_lists() as u32).rev() {
-            for &item in self.get_list(list) {
-                offsets[item as usize] -= 1;
-                items[offsets[item as usize] as usize] = list;
-            }
-        }
-        Self { offsets, items }
-    }
-}
-
-/// Numbers keys in the order of their first occurrence. Unlike a library's hash table, it lets its
-/// slots be prefetched.
-#[derive(Default)]
-struct Interner {
-    keys: Vec<i64>,
-    /// Indexes into `keys`, or `u32::MAX`, with linear probing. Empty for as long as the keys ascend.
-    slots: Vec<u32>,
-}
-
-impl Interner {
-    fn get_first_slot(&self, key: i64) -> usize {
-        FixedState::default().hash_one(key) as usize & self.slots.len().saturating_sub(1)
-    }
-
-    fn prefetch_keys(&self, keys: &[i64]) {
-        let indexes: Vec<u32> = keys
-            .iter()
-            .filter_map(|&key| self.slots.get(self.get_first_slot(key)))
-            .copied()
-            .collect();
-        prefetch_items(&self.keys, &indexes);
-    }
-
-    /// Returns the first slot for `key` that is free or whose index satisfies `is_match`.
-    fn find_slot(&self, key: i64, is_match: impl Fn(u32) -> bool) -> usize {
-        let mut slot = self.get_first_slot(key);
-        while self.slots[slot] != u32::MAX && !is_match(self.slots[slot]) {
-            slot = (slot + 1) & (self.slots.len() - 1);
-        }
-        slot
-    }
-
-    fn intern_key(&mut self, key: i64) -> u32 {
-        let new_index = self.keys.len() as u32;
-        if self.keys.last() == Some(&key) {
-            return new_index - 1;
-        }
-        if !self.slots.is_empty() || self.keys.last() > Some(&key) {
-            if 2 * self.keys.len() >= self.slots.len() {
-                self.grow_slots();
-            }
-            let slot = self.find_slot(key, |index| self.keys[index as usize] == key);
-            if self.slots[slot] != u32::MAX {
-                return self.slots[slot];
-            }
-            self.slots[slot] = new_index;
-        }
-        self.keys.push(key);
-        new_index
-    }
-
-    fn grow_slots(&mut self) {
-        // The old slots are freed first.
-        self.slots = Vec::new();
-        self.slots.resize((2 * self.keys.len() + 1).next_power_of_two(), u32::MAX);
-        for index in 0..self.keys.len() {
-            let slot = self.find_slot(self.keys[index], |_| false);
-            self.slots[slot] = index as u32;
-        }
-    }
-
-    fn estimate_bytes(&self) -> usize {
-        size_of_val(&self.keys[..]) + size_of_val(&self.slots[..])
-    }
-}
+use crate::index_lists::{IndexLists, Interner};
+use crate::runs::{ScopeBlock, create_scope_error};
 
 /// Variables with equal codes count as one. That can only enlarge a boundary.
 pub struct FactorGraph {
-    pub variable_codes: Vec<i64>,
-    pub factor_ids: Vec<i64>,
+    pub variable_codes: Vec<KeyCode>,
+    /// Also counts the variables without a code, each of which is in one factor.
+    pub variable_count: usize,
     /// The variables of each factor.
     pub scopes: IndexLists,
-    /// For each factor, saturated.
-    pub row_counts: Vec<u16>,
+    pub row_counts: Vec<u32>,
 }
 
 impl FactorGraph {
+    /// Makes a factor of each section, from its boundary and its size.
+    pub fn from_boundaries<'a>(
+        sections: impl Iterator<Item = (&'a [KeyCode], u32)> + Clone,
+    ) -> Self {
+        let (mut variables, mut scopes) = (Interner::default(), IndexLists::default());
+        let codes = sections.clone().flat_map(|(boundary, _)| boundary);
+        codes.for_each(|&code| _ = variables.intern_key(code));
+        // Without a variable of its own, all sections with one boundary would be inseparable.
+        let mut variable_count = variables.keys.len();
+        for (boundary, _) in sections.clone() {
+            let scope = boundary.iter().map(|&code| variables.find_key(code, 0));
+            scopes.add_list(scope.chain([variable_count as u32]));
+            variable_count += 1;
+        }
+        let row_counts = sections.map(|(_, size)| size).collect();
+        Self { variable_codes: variables.keys, variable_count, scopes, row_counts }
+    }
+
     pub fn estimate_bytes(&self) -> usize {
-        size_of::<i64>() * (self.variable_codes.len() + self.factor_ids.len())
+        size_of_val(&self.variable_codes[..])
             + self.scopes.estimate_bytes()
             + size_of_val(&self.row_counts[..])
     }
 }
 
+#[derive(Default)]
 pub struct GraphBuilder {
     variables: Interner,
     factors: Interner,
     scopes: IndexLists,
-    row_counts: Vec<u16>,
-    /// The factor and the number of variables of each run that is not in `scopes` yet.
-    pending_runs: Vec<(u32, usize)>,
-    pending_codes: Vec<i64>,
+    row_counts: Vec<u32>,
 }
 
 impl GraphBuilder {
-    pub fn new() -> Self {
-        let (variables, factors, row_counts, pending_runs, pending_codes) = Default::default();
-        let scopes = IndexLists { offsets: vec![0], items: Vec::new() };
-        Self { variables, factors, scopes, row_counts, pending_runs, pending_codes }
-    }
-
-    /// Returns the index of the run's factor.
-    pub fn add_run(&mut self, run: &Run<'_>) -> Result<u32> {
-        let factor = self.factors.intern_key(run.factor_id);
-        self.row_counts.resize(self.factors.keys.len(), 0);
-        let row_count = &mut self.row_counts[factor as usize];
-        *row_count = row_count.saturating_add(run.weights.len() as u16);
-        self.pending_codes.extend(run.names.iter().map(|name| compute_text_code(name)));
-        self.pending_runs.push((factor, run.names.len()));
-        if self.pending_runs.len() == BATCH_RUN_COUNT {
-            self.add_pending_scopes()?;
-        }
-        Ok(factor)
-    }
-
-    fn add_pending_scopes(&mut self) -> Result<()> {
-        if (self.scopes.items.len() + self.pending_codes.len()).max(self.row_counts.len())
-            >= i32::MAX as usize
-        {
+    pub fn add_scopes(&mut self, block: &ScopeBlock) -> Result<()> {
+        let item_count = self.scopes.count_items() + block.scopes.count_items();
+        if item_count.max(self.row_counts.len() + block.runs.len()) >= i32::MAX as usize {
             let message = format!(
                 "the factors of one node exceed the limit of {} variables in all",
                 i32::MAX
             );
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
-        self.variables.prefetch_keys(&self.pending_codes);
-        let mut variables =
-            self.pending_codes.drain(..).map(|code| self.variables.intern_key(code));
-        for (factor, variable_count) in self.pending_runs.drain(..) {
-            let scope = variables.by_ref().take(variable_count);
+        let variables = self.variables.intern_keys(&block.codes);
+        for (run, &(factor_id, row_count)) in (0..).zip(&block.runs) {
+            let factor = self.factors.intern_key(factor_id);
+            let scope = block.scopes.get_list(run).iter().map(|&index| variables[index as usize]);
             if factor as usize == self.scopes.count_lists() {
-                self.scopes.items.extend(scope);
-                self.scopes.offsets.push(self.scopes.items.len() as u32);
-            } else if !scope.eq(self.scopes.get_list(factor).iter().copied()) {
-                return Err(create_scope_error(self.factors.keys[factor as usize]));
+                self.scopes.add_list(scope);
+                self.row_counts.push(row_count);
+            } else if scope.eq(self.scopes.get_list(factor).iter().copied()) {
+                self.row_counts[factor as usize] += row_count;
+            } else {
+                return Err(create_scope_error(factor_id));
             }
         }
         Ok(())
@@ -212,14 +83,12 @@ impl GraphBuilder {
             + size_of_val(&self.row_counts[..])
     }
 
-    pub fn finish_graph(mut self) -> Result<FactorGraph> {
-        self.add_pending_scopes()?;
-        let Self { variables, factors, scopes, row_counts, .. } = self;
-        Ok(FactorGraph {
-            variable_codes: variables.keys,
-            factor_ids: factors.keys,
-            scopes,
-            row_counts,
-        })
+    /// Also returns the `factor_id` of each factor.
+    pub fn finish_graph(self) -> (FactorGraph, Interner) {
+        let Self { variables: Interner { keys, .. }, factors, scopes, row_counts } = self;
+        (
+            FactorGraph { variable_count: keys.len(), variable_codes: keys, scopes, row_counts },
+            factors,
+        )
     }
 }

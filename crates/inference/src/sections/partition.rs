@@ -8,13 +8,12 @@
 use cutwise_runtime::{MemoryBudget, check_cancellation, yield_if_preempted};
 use cutwise_types::Result;
 
-use super::graph::{FactorGraph, IndexLists, prefetch_items};
+use super::graph::FactorGraph;
+use crate::index_lists::{IndexLists, PREFETCH_BATCH_LENGTH, prefetch_items};
 
 /// A variable in more factors, such as a storm, would bring distant parts of the graph into one
 /// level of the search. It is eliminated last, and the search does not pass through it.
 const MAX_SEARCHED_DEGREE: usize = 256;
-/// The variables whose data is prefetched together.
-const BATCH_LENGTH: usize = 256;
 const UNSET: u32 = u32::MAX;
 /// Marks a destination that is a section and not a variable.
 const SECTION_FLAG: u32 = 1 << 31;
@@ -46,7 +45,7 @@ pub fn partition_factors(
     section_row_count: u32,
     memory: &MemoryBudget,
 ) -> Result<Partition> {
-    let (variable_count, factor_count) = (graph.variable_codes.len(), graph.factor_ids.len());
+    let (variable_count, factor_count) = (graph.variable_count, graph.row_counts.len());
     let _reservation = memory
         .reserve(graph.scopes.estimate_bytes() + (size_of::<Vertex>() + 8) * variable_count)?;
     let occurrences = graph.scopes.transpose(variable_count);
@@ -58,10 +57,11 @@ pub fn partition_factors(
     // A factor's owner is the first of its variables to be eliminated.
     let (mut owners, mut children) = (vec![UNSET; factor_count], Vec::new());
     for (step, &variable) in order.iter().rev().enumerate() {
-        if step % BATCH_LENGTH == 0 {
+        if step % PREFETCH_BATCH_LENGTH == 0 {
             yield_if_preempted();
             check_cancellation()?;
-            let batch = &order[order.len().saturating_sub(step + BATCH_LENGTH)..order.len() - step];
+            let batch = &order
+                [order.len().saturating_sub(step + PREFETCH_BATCH_LENGTH)..order.len() - step];
             let factors = occurrences.gather_lists(batch).into_iter();
             prefetch_items(
                 &packer.vertices,
@@ -75,7 +75,7 @@ pub fn partition_factors(
             let owner = &mut owners[factor as usize];
             if *owner == UNSET {
                 *owner = variable;
-                row_count = row_count.saturating_add(graph.row_counts[factor as usize].into());
+                row_count = row_count.saturating_add(graph.row_counts[factor as usize]);
             } else if let root = packer.find_root(*owner)
                 && root != variable
             {
@@ -121,7 +121,7 @@ fn search_breadth_first(scopes: &IndexLists, occurrences: &IndexLists) -> Result
     };
     for start in variables {
         visit_variable(start, &mut order);
-        while let Some(batch) = order[next_index..].chunks(BATCH_LENGTH).next() {
+        while let Some(batch) = order[next_index..].chunks(PREFETCH_BATCH_LENGTH).next() {
             yield_if_preempted();
             check_cancellation()?;
             next_index += batch.len();

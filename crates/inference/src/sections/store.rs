@@ -11,12 +11,13 @@ use cutwise_types::{NodeId, Result, TableId};
 use parking_lot::Mutex;
 
 use super::SectionedFragment;
-use super::build::SectionFile;
+use super::changes::Changes;
 use super::file::open_content;
+use super::layout::SectionFile;
 use super::summaries::ChangedSummaries;
-use crate::query::Attempt;
+use crate::query::{Attempt, FirstWeight};
 use crate::runs::ModelFragment;
-use crate::weight::{FastWeight, Weight};
+use crate::weight::Weight;
 
 const FILE_PREFIX: &str = "model-";
 const FILE_SUFFIXES: [&str; 2] = [".sections", ".summaries"];
@@ -25,12 +26,12 @@ const MIN_SECTION_COUNT: u64 = 2;
 /// A file is built again when one row in this many has changed: by a query, and in the background.
 const ROWS_PER_CHANGE_IN_QUERY: u64 = 32;
 const ROWS_PER_CHANGE_IN_BACKGROUND: u64 = 256;
-/// Each write compiles a section, and the next query all summaries. So a fragment that would have
-/// fewer sections than this gets smaller ones, down to the second limit.
-const TARGET_SECTION_COUNT: u64 = 6000;
+/// Each write and each variable of a query compiles a section, and each section takes some memory. So a
+/// fragment that would have fewer sections than this gets smaller ones, down to the second limit.
+const TARGET_SECTION_COUNT: u64 = 16_000;
 const MIN_SECTION_ROW_COUNT: u64 = 2048;
-/// A build needs about this much disk space: a temporary and a final copy of the rows.
-const BUILD_BYTES_PER_ROW: u64 = 40;
+/// A build needs about this much disk space.
+const BUILD_BYTES_PER_ROW: u64 = 24;
 
 /// Its files are derived data. One that is missing, damaged, outdated or of another history costs
 /// time only.
@@ -94,30 +95,36 @@ impl SectionStore {
 
     fn summarize_writes(&self, file: Arc<SectionFile>, fragment: ModelFragment<'_>) -> Result<()> {
         let Some(shared_codes) = self.get_shared_codes(fragment) else { return Ok(()) };
-        let mut sections =
-            SectionedFragment::<FastWeight>::new(file.clone(), Attempt::FIRST, &[], &self.memory);
-        sections.find_changes(fragment, &shared_codes, &self.memory)?;
-        sections.summarize_changes(&file.changed_summaries, &self.memory).map(drop)
+        let conditions = (Attempt::FIRST, &[][..]);
+        self.summarize_file::<FirstWeight>(file, fragment, &shared_codes, conditions, None)
+            .map(drop)
     }
 
+    /// `conditions` are the attempt and its compiled evidence. `earlier` lends its summaries.
     pub(crate) fn load_fragment<W: Weight>(
         &self,
         fragment: ModelFragment<'_>,
         shared_codes: &[KeyCode],
-        attempt: Attempt,
-        evidence: &[(String, i32)],
-    ) -> Result<SectionedFragment<W>> {
+        conditions: (Attempt, &[(String, i32)]),
+        earlier: Option<&SectionedFragment>,
+    ) -> Result<SectionedFragment> {
         let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, drop)?;
         *self.open_slot(fragment.home, fragment.table).shared_codes.lock() =
             Some(shared_codes.to_vec());
-        let mut sections = SectionedFragment::new(file.clone(), attempt, evidence, &self.memory);
-        sections.find_changes(fragment, shared_codes, &self.memory)?;
-        let known = match attempt {
-            Attempt::FIRST => &file.changed_summaries,
-            _ => &ChangedSummaries::default(),
-        };
-        sections.load_summaries(known, &self.memory)?;
-        Ok(sections)
+        self.summarize_file::<W>(file, fragment, shared_codes, conditions, earlier)
+    }
+
+    fn summarize_file<W: Weight>(
+        &self,
+        file: Arc<SectionFile>,
+        fragment: ModelFragment<'_>,
+        shared_codes: &[KeyCode],
+        conditions: (Attempt, &[(String, i32)]),
+        earlier: Option<&SectionedFragment>,
+    ) -> Result<SectionedFragment> {
+        let row_ids = fragment.snapshot.list_live_row_ids();
+        let changes = Changes::find(&file, fragment, &row_ids, shared_codes, &self.memory)?;
+        SectionedFragment::summarize_changes::<W>(file, changes, conditions, earlier, &self.memory)
     }
 
     /// Returns the home and the table of each fragment that has a file.

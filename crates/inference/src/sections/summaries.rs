@@ -1,10 +1,11 @@
 //! Keeps the summaries of changed sections, so that neither a write nor a restart repeats them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cutwise_disk::Disk;
 use cutwise_types::Result;
+use foldhash::HashSet;
 use parking_lot::Mutex;
 
 use super::file::{FileWriter, open_content, read_footer};
@@ -25,34 +26,37 @@ struct State {
 }
 
 impl ChangedSummaries {
-    /// A missing or damaged file is empty.
-    pub fn read_file(disk: &dyn Disk, name: &str) -> Self {
-        let footer = open_content(disk, name).and_then(|content| read_footer(&content));
-        Self(Mutex::new(State { summaries: footer.unwrap_or_default().0, unsaved_count: 0 }))
+    pub fn new(summaries: BTreeMap<Version, Bytes>) -> Self {
+        Self(Mutex::new(State { summaries, unsaved_count: 0 }))
     }
 
-    /// Returns the summary of each of `sections`, and calls `compile` for the missing ones. Removes
-    /// the others, unless they were added meanwhile.
-    pub fn replace_summaries(
+    /// A missing or damaged file is empty.
+    pub fn read_file(disk: &dyn Disk, name: &str) -> Self {
+        Self::new(
+            open_content(disk, name).and_then(|file| read_footer(&file)).unwrap_or_default().0,
+        )
+    }
+
+    pub fn list_versions(&self) -> HashSet<Version> {
+        self.0.lock().summaries.keys().copied().collect()
+    }
+
+    pub fn remove_versions(&self, versions: &HashSet<Version>) {
+        self.0.lock().summaries.retain(|version, _| !versions.contains(version));
+    }
+
+    pub fn get_or_compute(
         &self,
-        sections: impl Iterator<Item = (u32, Version)>,
-        compile: impl Fn(u32) -> Result<Bytes>,
-    ) -> Result<BTreeMap<u32, Bytes>> {
-        let mut unused = BTreeSet::from_iter(self.0.lock().summaries.keys().copied());
-        let load_summary = |(section, version)| {
-            unused.remove(&version);
-            if let Some(summary) = self.0.lock().summaries.get(&version) {
-                return Ok((section, summary.clone()));
-            }
-            let summary = compile(section)?;
-            let mut state = self.0.lock();
-            state.summaries.insert(version, summary.clone());
-            state.unsaved_count += 1;
-            Ok((section, summary))
-        };
-        let summaries = sections.map(load_summary).collect::<Result<_>>()?;
-        self.0.lock().summaries.retain(|version, _| !unused.contains(version));
-        Ok(summaries)
+        version: Version,
+        compute_summary: impl FnOnce() -> Result<Bytes>,
+    ) -> Result<Bytes> {
+        if let Some(summary) = self.0.lock().summaries.get(&version) {
+            return Ok(summary.clone());
+        }
+        let (summary, mut state) = (compute_summary()?, self.0.lock());
+        state.summaries.insert(version, summary.clone());
+        state.unsaved_count += 1;
+        Ok(summary)
     }
 
     /// Writes without the lock, because creating a file waits for the disk.
@@ -66,6 +70,6 @@ impl ChangedSummaries {
         drop(state);
         let mut writer = FileWriter::create(disk, name)?;
         writer.append_footer(&summaries)?;
-        writer.finish_file().map(drop)
+        writer.open_content().map(drop)
     }
 }

@@ -14,7 +14,7 @@ use cutwise_types::Result;
 use roaring::RoaringTreemap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::build::SectionFile;
+use super::layout::SectionFile;
 use crate::runs::{ModelFragment, Run, decode_runs};
 
 /// At most this many rows are recent, and one in [`ROWS_PER_RECENT_ROW`].
@@ -101,7 +101,7 @@ impl SectionFile {
         for section in sections {
             yield_if_preempted();
             check_cancellation()?;
-            let runs = self.footer.sections[section as usize].runs.read_bytes(&self.content)?;
+            let runs = self.get_section(section).read_runs(&self.content)?.concat();
             decode_runs(&runs, |run| {
                 for (_, hash) in hash_rows(run, |row_id| older_ids.contains(row_id)) {
                     file_digest = hash.wrapping_add(file_digest);

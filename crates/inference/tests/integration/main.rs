@@ -10,4 +10,5 @@ mod oracle;
 mod reuse;
 mod scale;
 mod sections;
+mod ties;
 mod uai;

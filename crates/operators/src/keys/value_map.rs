@@ -225,6 +225,6 @@ fn convert_to_keys(data: &ColumnData) -> Option<(FixedWidthKind, Cow<'_, [i64]>)
         &ColumnData::Interval { has_days, ref lengths } => {
             (FixedWidthKind::Interval { has_days }, lengths.into())
         }
-        ColumnData::Text { .. } | ColumnData::Generic(_) => return None,
+        ColumnData::Text { .. } | ColumnData::Generic(_) | ColumnData::Array { .. } => return None,
     })
 }

@@ -84,7 +84,9 @@ impl ColumnEncoder {
             }
             ColumnData::Text { .. } => Format::Text,
             ColumnData::Generic(_) if column.count_nulls() == column.len() => self.format,
-            ColumnData::Generic(_) | ColumnData::Interval { .. } => Format::Serialized,
+            ColumnData::Generic(_) | ColumnData::Interval { .. } | ColumnData::Array { .. } => {
+                Format::Serialized
+            }
         };
         match (self.format, format) {
             (Format::Null, _) | (Format::TextCode, Format::Text) => format,
@@ -101,7 +103,8 @@ impl ColumnEncoder {
         }
         let integers = &mut self.integers;
         match (self.format, &column.data) {
-            (Format::Text | Format::Serialized, _) | (_, ColumnData::Interval { .. }) => {
+            (Format::Text | Format::Serialized, _)
+            | (_, ColumnData::Interval { .. } | ColumnData::Array { .. }) => {
                 self.serialize_values(column)
             }
             (_, ColumnData::Boolean(values)) => extend_mapped(integers, values, i64::from),

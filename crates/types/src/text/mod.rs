@@ -99,7 +99,9 @@ pub fn write_cell(
             write_value(output, &Value::Boolean(values[row]), data_type, zone)
         }
         ColumnData::Generic(values) => write_value(output, &values[row], data_type, zone),
-        ColumnData::Interval { .. } => write_value(output, &column.get_value(row), data_type, zone),
+        ColumnData::Interval { .. } | ColumnData::Array { .. } => {
+            write_value(output, &column.get_value(row), data_type, zone)
+        }
     }
 }
 
