@@ -158,6 +158,9 @@ impl Node {
         #[cfg(feature = "testing")]
         if config.forces_spilling {
             resources.limits = resources.limits.force_spilling(3);
+            if config.node.0.is_multiple_of(2) {
+                resources.limits = resources.limits.force_time_order(24);
+            }
         }
         let mesh_config = MeshConfig {
             node: config.node,

@@ -12,6 +12,7 @@ mod frequencies;
 mod join;
 mod keys;
 mod limits;
+mod ordered;
 mod profile;
 mod relation;
 mod runtime_filter;

@@ -16,6 +16,10 @@ pub struct OperatorLimits {
     pub(crate) partition_count: usize,
     /// The partitioned rows that all queries together keep in memory. Further rows are spilled.
     pub(crate) resident_bytes: usize,
+    /// An operator with fewer input rows or groups does not use their time order.
+    pub(crate) min_ordered_row_count: usize,
+    /// An operator that uses the time order is abandoned when it holds more rows, keys or groups.
+    pub(crate) ordered_state_row_count: usize,
 }
 
 impl OperatorLimits {
@@ -28,6 +32,8 @@ impl OperatorLimits {
             batch_bytes: (memory_bytes / 32).min(24 << 20),
             partition_count: 512,
             resident_bytes: memory_bytes / 2,
+            min_ordered_row_count: 1 << 16,
+            ordered_state_row_count: 1 << 23,
         }
     }
 
@@ -42,5 +48,11 @@ impl OperatorLimits {
             resident_bytes: 0,
             ..self
         }
+    }
+
+    /// Makes every operator use the time order of any input, and give that up beyond
+    /// `state_row_count` held rows. Only tests should call it.
+    pub fn force_time_order(self, state_row_count: usize) -> Self {
+        Self { min_ordered_row_count: 0, ordered_state_row_count: state_row_count, ..self }
     }
 }

@@ -24,6 +24,7 @@ pub(crate) use list::ListFold;
 pub(crate) use ordered::{GroupFold, list_inputs};
 
 use crate::LocalContext;
+use crate::ordered::{Outcome, aggregate_in_order, skip_emitted_rows};
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
 use crate::scan::{MessagePass, ScanPipeline, aggregate_pipeline};
 use crate::stream::{Flow, Input, Producer, Sink, emit_batch, try_continue};
@@ -86,17 +87,13 @@ pub(crate) fn stream_aggregate(
     filters: &[RuntimeFilter],
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
-    // A group that fails a filter may lack some of its rows.
-    let sink = &mut |mut groups: Batch| {
-        for filter in filters {
-            if let Some(index) = aggregate.group_by.iter().position(|(id, _)| *id == filter.column)
-                && let Some(rows) = filter.select_rows(&groups.columns[index])?
-                && rows.len() < groups.row_count
-            {
-                groups = groups.take(&rows);
-            }
+    let sink = &mut |groups| emit_batch(filter_groups(aggregate, filters, groups)?, sink);
+    let sink: &mut Sink<'_> = match aggregate_in_order(aggregate, input, context, filters, sink)? {
+        (Outcome::Finished(flow), _) => return Ok(flow),
+        (Outcome::Abandoned(None), _) => sink,
+        (Outcome::Abandoned(Some(time)), index) => {
+            &mut move |groups| skip_emitted_rows(groups, index, time, sink)
         }
-        emit_batch(groups, sink)
     };
     let aggregation = Aggregation::from(aggregate);
     let is_optional = aggregate.is_optional;
@@ -122,6 +119,23 @@ pub(crate) fn stream_aggregate(
     }
     let produce_rows = |sink: &mut Sink<'_>| input.stream(context, &input_filters, sink);
     aggregate_rows(&aggregation, is_optional, &input.get_column_ids(), produce_rows, context, sink)
+}
+
+/// Applies the `filters` on the keys of `aggregate`. A group that fails one may lack some of its rows.
+pub(crate) fn filter_groups(
+    aggregate: &Aggregate,
+    filters: &[RuntimeFilter],
+    mut groups: Batch,
+) -> Result<Batch> {
+    for filter in filters {
+        if let Some(index) = aggregate.group_by.iter().position(|(id, _)| *id == filter.column)
+            && let Some(rows) = filter.select_rows(&groups.columns[index])?
+            && rows.len() < groups.row_count
+        {
+            groups = groups.take(&rows);
+        }
+    }
+    Ok(groups)
 }
 
 /// `columns` names the columns of `producer`. If the aggregation `is_optional`, it may output

@@ -24,7 +24,11 @@ pub(super) fn estimate_row_counts(inputs: [Input<'_>; 2], context: &LocalContext
     inputs.map(|input| estimate_row_count(input, true, context))
 }
 
-fn estimate_row_count(input: Input<'_>, samples_scans: bool, context: &LocalContext) -> u64 {
+pub(crate) fn estimate_row_count(
+    input: Input<'_>,
+    samples_scans: bool,
+    context: &LocalContext,
+) -> u64 {
     let plan = match input {
         Input::Computed(relation) => return relation.row_count() as u64,
         Input::Partition { store, index, .. } => return store.get_row_counts()[index] as u64,

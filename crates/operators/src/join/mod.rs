@@ -4,8 +4,10 @@
 //! exist one chunk at a time. A join without keys is the case of one key that all rows share.
 //! If the smaller input is too large, both are partitioned by hash, and each pair is joined.
 
+mod band;
 mod batch_search;
 mod estimate;
+mod ordered_probe;
 mod payload;
 mod probe;
 mod range_index;
@@ -16,13 +18,16 @@ mod time_limit;
 use cutwise_algebra::{Join, JoinKey, JoinKind};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Batch, Result};
+pub(crate) use estimate::estimate_row_count;
 use estimate::estimate_row_counts;
+pub(crate) use ordered_probe::find_join_source;
 use probe::Prober;
 use table::JoinTable;
 use time_limit::LimitedProbe;
 
 use crate::LocalContext;
 use crate::keys::ValueSet;
+use crate::ordered::{Outcome, skip_emitted_rows};
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, apply_selective_filters, find_source_column};
 use crate::spill::{BufferedRows, PartitionBuffer, RowStore};
@@ -83,7 +88,17 @@ pub(crate) fn stream_join(
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
     let columns = &inputs.map(Input::get_column_ids);
-    HashJoin { join, columns, context, depth: 0 }.join_inputs(inputs, filters, sink)
+    let hash_join = HashJoin { join, columns, context, depth: 0 };
+    let estimates = estimate_row_counts(inputs, context);
+    let sink: &mut Sink<'_> =
+        match band::join_in_order(hash_join, inputs, estimates, filters, sink)? {
+            (Outcome::Finished(flow), _) => return Ok(flow),
+            (Outcome::Abandoned(None), _) => sink,
+            (Outcome::Abandoned(Some(time)), index) => {
+                &mut move |rows| skip_emitted_rows(rows, index, time, sink)
+            }
+        };
+    hash_join.join_inputs(inputs, estimates, filters, sink)
 }
 
 #[derive(Clone, Copy)]
@@ -100,11 +115,11 @@ impl<'a> HashJoin<'a> {
     fn join_inputs(
         self,
         inputs: [Input<'_>; 2],
+        estimates: [u64; 2],
         filters: &[RuntimeFilter],
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
         let Self { join, columns, context, .. } = self;
-        let estimates = estimate_row_counts(inputs, context);
         let build_side = if estimates[0] < estimates[1] { Side::Left } else { Side::Right };
         let probe_side = build_side.get_opposite();
         let [build_filters, mut probe_filters] = [build_side, probe_side]
@@ -139,6 +154,9 @@ impl<'a> HashJoin<'a> {
         let build_keys = self.evaluate_keys(build_side, &build_rows)?;
         if estimates[probe_side as usize] >= MIN_FILTER_SIZE_RATIO * build_rows.row_count as u64 {
             probe_filters.extend(self.create_filters(probe_side, &build_keys));
+        }
+        if build_rows.is_empty() && join.kind == JoinKind::Anti {
+            return probe_input.stream_batches(context, &probe_filters, sink);
         }
 
         if build_side == Side::Right && tests_membership(join) {
@@ -235,7 +253,13 @@ impl<'a> HashJoin<'a> {
                 store: &stores[side],
                 index,
             });
-            try_continue!(Self { depth: self.depth + 1, ..self }.join_inputs(inputs, &[], sink));
+            let estimates = estimate_row_counts(inputs, self.context);
+            try_continue!(Self { depth: self.depth + 1, ..self }.join_inputs(
+                inputs,
+                estimates,
+                &[],
+                sink
+            ));
         }
         Ok(Flow::Continue(()))
     }

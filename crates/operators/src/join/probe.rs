@@ -25,9 +25,9 @@ const MAX_PUSHED_CANDIDATE_COUNT: usize = 8;
 pub(super) struct Prober<'a> {
     join: &'a Join,
     build_side: Side,
-    build_rows: &'a Batch,
+    build_rows: Batch,
     /// The columns of the left and of the right input.
-    columns: &'a [Vec<ColumnId>; 2],
+    columns: [Vec<ColumnId>; 2],
     residual: Option<Residual>,
     build_outputs: Vec<BuildOutput>,
     is_build_matched: Vec<bool>,
@@ -46,17 +46,17 @@ enum BuildOutput {
 
 /// Pairs of row indexes. `probe_rows` is ascending.
 #[derive(Default)]
-struct Pairs {
-    probe_rows: Vec<u32>,
-    build_rows: Vec<u32>,
+pub(super) struct Pairs {
+    pub probe_rows: Vec<u32>,
+    pub build_rows: Vec<u32>,
 }
 
 impl<'a> Prober<'a> {
     pub fn new(
         join: &'a Join,
         build_side: Side,
-        build_rows: &'a Batch,
-        columns: &'a [Vec<ColumnId>; 2],
+        build_rows: &Batch,
+        columns: &[Vec<ColumnId>; 2],
         context: &'a LocalContext,
     ) -> Self {
         let build_columns = &columns[build_side as usize];
@@ -84,8 +84,8 @@ impl<'a> Prober<'a> {
             join,
             build_outputs: outputs.collect(),
             build_side,
-            build_rows,
-            columns,
+            build_rows: build_rows.clone(),
+            columns: columns.clone(),
             residual: join.residual.as_ref().map(|residual| Residual::new(residual, &inputs)),
             is_build_matched: vec![false; build_rows.row_count],
             is_probe_matched: Vec::new(),
@@ -97,7 +97,7 @@ impl<'a> Prober<'a> {
     /// Returns an independent prober that tests the same pairs for a probe row.
     pub fn fork(&self) -> Self {
         let mut copy =
-            Self::new(self.join, self.build_side, self.build_rows, self.columns, self.context);
+            Self::new(self.join, self.build_side, &self.build_rows, &self.columns, self.context);
         if !self.join.kind.outputs_right_columns() {
             copy.is_build_matched.clone_from(&self.is_build_matched);
         }
@@ -113,7 +113,7 @@ impl<'a> Prober<'a> {
         let reservation =
             self.context.reserve_memory(RANGE_INDEX_BYTES_PER_ROW * rows.len()).ok()?;
         let inputs =
-            ResidualInputs { build_columns, build_rows: self.build_rows, probe_columns: &[] };
+            ResidualInputs { build_columns, build_rows: &self.build_rows, probe_columns: &[] };
         Some((RangeIndex::new(conditions, &inputs, offsets, rows)?, reservation))
     }
 
@@ -161,12 +161,36 @@ impl<'a> Prober<'a> {
         self.emit_unpaired_rows(self.build_side.get_opposite(), chunk, &self.is_probe_matched, sink)
     }
 
+    /// As [`Self::probe_chunk`], given all the pairs of `chunk` that have equal keys.
+    pub fn probe_pairs(
+        &mut self,
+        chunk: &Batch,
+        pairs: Pairs,
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        self.is_probe_matched = vec![false; chunk.row_count];
+        if pairs.probe_rows.len() <= 2 * CHUNK_ROW_COUNT {
+            try_continue!(self.match_pairs(chunk, pairs, sink));
+        } else {
+            let slices = pairs
+                .probe_rows
+                .chunks(CHUNK_ROW_COUNT)
+                .zip(pairs.build_rows.chunks(CHUNK_ROW_COUNT));
+            for (probe_rows, build_rows) in slices {
+                let pairs =
+                    Pairs { probe_rows: probe_rows.to_vec(), build_rows: build_rows.to_vec() };
+                try_continue!(self.match_pairs(chunk, pairs, sink));
+            }
+        }
+        self.emit_unpaired_rows(self.build_side.get_opposite(), chunk, &self.is_probe_matched, sink)
+    }
+
     pub fn count_unmatched_build_rows(&self) -> usize {
         self.is_build_matched.iter().filter(|&&is_matched| !is_matched).count()
     }
 
     pub fn finish(self, sink: &mut Sink<'_>) -> Result<Flow> {
-        self.emit_unpaired_rows(self.build_side, self.build_rows, &self.is_build_matched, sink)
+        self.emit_unpaired_rows(self.build_side, &self.build_rows, &self.is_build_matched, sink)
     }
 
     /// Marks all `rows` of one key, unless they are marked already.
@@ -370,7 +394,7 @@ impl<'a> Prober<'a> {
                 let other_rows = if side == self.build_side {
                     &Batch::empty(self.columns[side.get_opposite() as usize].len())
                 } else {
-                    self.build_rows
+                    &self.build_rows
                 };
                 emit_chunks(&select_unmatched(), self.context, &mut |chunk| {
                     let nulls = other_rows.take_or_null(&vec![NULL_INDEX; chunk.row_count]);

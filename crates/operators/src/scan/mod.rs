@@ -8,6 +8,7 @@ mod dense_key;
 mod key_encoder;
 mod key_lookup;
 mod message_pass;
+mod ordered_scan;
 mod part_scanner;
 mod partials;
 mod pruning;

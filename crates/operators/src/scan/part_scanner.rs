@@ -48,6 +48,19 @@ impl<'a> ScanState<'a> {
     }
 }
 
+/// What a scan keeps of one part while it reads blocks in any order.
+pub(super) struct OpenPart<'a> {
+    part: &'a Part,
+    columns: Vec<OpenColumn<'a>>,
+    backoff_counts: Vec<u32>,
+}
+
+impl<'a> OpenPart<'a> {
+    pub fn new(part: &'a Part, filter_count: usize) -> Self {
+        Self { part, columns: Vec::new(), backoff_counts: vec![0; filter_count] }
+    }
+}
+
 pub(super) struct PartScan<'a> {
     pub conjuncts: &'a [&'a Expr],
     pub filters: &'a [RuntimeFilter],
@@ -120,6 +133,27 @@ impl<'a> PartScan<'a> {
         lookup.map_or(Ok(()), |lookup| lookup.record_scan(&scanned_blocks)).map(Flow::Continue)
     }
 
+    /// Returns the selected rows of one block, if it has any.
+    pub fn read_block(
+        &self,
+        open: &mut OpenPart<'_>,
+        block_index: usize,
+        state: &mut ScanState<'_>,
+    ) -> Result<Option<Batch>> {
+        let Some(conjuncts) = self.simplify_block_conjuncts(get_segment(open.part), block_index)
+        else {
+            return Ok(None);
+        };
+        let mut reader = BlockReader::new(open.part, state);
+        reader.columns = std::mem::take(&mut open.columns);
+        reader.start_block(block_index);
+        reader.apply_conjuncts(&conjuncts)?;
+        reader.apply_filters(self.filters, &mut open.backoff_counts)?;
+        let rows = (reader.count_selected_rows() > 0).then(|| reader.finish_block(self.columns));
+        open.columns = reader.columns;
+        rows.transpose()
+    }
+
     /// Returns the fraction of the rows of one block that satisfy the conjuncts.
     pub fn measure_selectivity(&self, part: &Part, block_index: usize) -> Result<f64> {
         let Some(conjuncts) = self.simplify_block_conjuncts(get_segment(part), block_index) else {
@@ -180,9 +214,9 @@ pub(super) fn get_segment(part: &Part) -> Option<&Segment> {
 }
 
 /// The lazily decoded columns and the selected rows of the current block.
-struct BlockReader<'a, 's> {
+struct BlockReader<'a, 'r, 's> {
     part: &'a Part,
-    state: &'a mut ScanState<'s>,
+    state: &'r mut ScanState<'s>,
     columns: Vec<OpenColumn<'a>>,
     rows: Range<usize>,
     /// Ascending offsets from `rows.start`, or `None` for all rows.
@@ -203,8 +237,8 @@ enum Block {
     Texts(Rc<LazyTexts>),
 }
 
-impl<'a, 's> BlockReader<'a, 's> {
-    fn new(part: &'a Part, state: &'a mut ScanState<'s>) -> Self {
+impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
+    fn new(part: &'a Part, state: &'r mut ScanState<'s>) -> Self {
         Self { part, state, columns: Vec::new(), rows: 0..0, selection: None }
     }
 

@@ -6,6 +6,7 @@ mod functions;
 mod rows;
 mod runs;
 mod sliding;
+mod streaming;
 mod top_rows;
 mod totals;
 
@@ -16,6 +17,7 @@ use cutwise_expression::Expr;
 use cutwise_types::{Column, ColumnData, Result, Value};
 use frame::Page;
 use rows::SortedRows;
+pub(crate) use streaming::find_window_source;
 use top_rows::{RankLimit, stream_top_rows};
 
 use crate::LocalContext;
@@ -36,6 +38,22 @@ pub(crate) fn stream_window(
     if let Some(aggregation) = totals::find_partition_aggregation(window) {
         return totals::stream_totals(&aggregation, input, context, sink);
     }
+    match predicate.and_then(|predicate| RankLimit::find(window, predicate)) {
+        None => streaming::stream_in_order(window, input, context, sink, |window, sink| {
+            stream_sorted(window, input, None, context, sink)
+        }),
+        limit => stream_sorted(window, input, limit, context, sink),
+    }
+}
+
+/// Sorts each partition. Rows beyond `limit` may be left out.
+fn stream_sorted(
+    window: &Window,
+    input: Input<'_>,
+    limit: Option<RankLimit>,
+    context: &LocalContext,
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
     let mut columns = KeyColumns::new(input.get_column_ids());
     let mut order = Vec::from_iter(
         window.partition_by.iter().map(|key| ColumnOrder::ascending(columns.add_key(key))),
@@ -49,7 +67,7 @@ pub(crate) fn stream_window(
     let mut sorter =
         GroupSorter::new(columns.count_columns(), &order, partition_keys.len(), context);
     let mut add_rows = |rows| sorter.add_rows(columns.append_keys(rows)?);
-    match predicate.and_then(|predicate| RankLimit::find(window, predicate)) {
+    match limit {
         Some(limit) => stream_top_rows(window, limit, input, context, &mut add_rows)?,
         None => _ = input.stream(context, &[], &mut |chunk| add_rows(chunk).map(Flow::Continue))?,
     }

@@ -82,7 +82,7 @@ fn sum_fixed_point(
         ColumnData::Integer(integers) => (integers, 0),
         ColumnData::Decimal { scale, mantissas } => (mantissas, *scale),
         ColumnData::Float(floats) => {
-            return sum_floats(&clear_nulls(floats, values), frames, nulls);
+            return sum_floats(&clear_nulls(floats, values), frames, nulls).map(|sums| sums.data);
         }
         _ => return None,
     };
@@ -104,7 +104,7 @@ fn clear_nulls<T: Copy + Default>(values: &[T], column: &Column) -> Vec<T> {
 }
 
 /// Adds 128-bit multiples of the smallest unit in the last place.
-fn sum_floats(floats: &[f64], frames: &RowRanges, nulls: &[bool]) -> Option<ColumnData> {
+fn sum_floats(floats: &[f64], frames: &RowRanges, nulls: &[bool]) -> Option<Column> {
     let (unit, max_exponent) = fold_slice(floats, (1024, -1074), |(min, max), value| {
         let exponent = decompose_float(value).1;
         if value == 0.0 { (min, max) } else { (exponent.min(min), exponent.max(max)) }
@@ -120,11 +120,16 @@ fn sum_floats(floats: &[f64], frames: &RowRanges, nulls: &[bool]) -> Option<Colu
         let (mantissa, exponent) = decompose_float(value);
         i128::from(mantissa) << (exponent - unit).max(0)
     });
-    let sums = sum_frames(multiples, frames).into_iter().zip(nulls);
-    Some(ColumnData::Generic(Vec::from_iter(sums.map(|(sum, is_null)| match is_null {
+    Some(build_exact_floats(sum_frames(multiples, frames), unit, nulls.to_vec()))
+}
+
+/// Each of `multiples` counts units of two to the power of `unit`.
+pub(super) fn build_exact_floats(multiples: Vec<i128>, unit: i32, nulls: Vec<bool>) -> Column {
+    let values = multiples.into_iter().zip(&nulls).map(|(multiple, is_null)| match is_null {
         true => Value::Null,
-        false => Value::ExactFloat(ExactFloat::new(sum.into(), unit)),
-    }))))
+        false => Value::ExactFloat(ExactFloat::new(multiple.into(), unit)),
+    });
+    Column::new(ColumnData::Generic(values.collect()), Some(nulls))
 }
 
 fn select_extrema(values: &Column, direction: Ordering, frames: &RowRanges) -> Result<Column> {

@@ -77,6 +77,13 @@ fn check_plan(plan: &Plan, contexts: &[LocalContext; 2], seed: u64) -> usize {
         to_rows(execute_local(plan, &spilling_context)) == actual,
         "seed {seed}: depends on spilling:\n{plan}"
     );
+    let mut ordered_context = contexts[seed as usize % 2].clone();
+    ordered_context.resources.limits =
+        spilling_context.resources.limits.force_time_order(8 * batch_row_count);
+    assert!(
+        to_rows(execute_local(plan, &ordered_context)) == actual,
+        "seed {seed}: depends on the use of time order:\n{plan}"
+    );
     actual.map_or(0, |rows| rows.len())
 }
 

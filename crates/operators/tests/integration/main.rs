@@ -9,6 +9,7 @@ mod partials;
 mod reference;
 mod spilling;
 mod text_keys;
+mod time_order;
 
 use cutwise_algebra::Plan;
 use cutwise_operators::{LocalContext, NodeResources, execute_local};

@@ -1,0 +1,329 @@
+//! Groups rows in time order by a time bucket and other keys. A bucket's groups are output as soon
+//! as the next bucket starts, so the table has only the other keys, and stays in the cache.
+
+use std::sync::Arc;
+
+use cutwise_algebra::{Aggregate, AggregateCall, Plan, has_distinguishable_equal_values};
+use cutwise_expression::{ColumnId, Expr, evaluate};
+use cutwise_types::{Batch, Column, Result};
+
+use super::distinct_count::estimate_distinct_count;
+use super::{
+    Attempt, BoxedCursor, Cursor, Outcome, Source, StateMemory, find_time_column, get_times,
+};
+use crate::LocalContext;
+use crate::aggregate::{CallState, filter_groups};
+use crate::keys::KeyTable;
+use crate::relation::evaluate_all;
+use crate::runtime_filter::{RuntimeFilter, translate_filters};
+use crate::scan::ScanPipeline;
+use crate::stream::{CHUNK_ROW_COUNT, Flow, Input, Sink};
+
+/// A scan with more rows for each group is left to the partial aggregates of its segments.
+const MAX_SCANNED_ROWS_PER_GROUP: u64 = 24;
+/// Keys that have had no recent group are forgotten when the table is this large.
+const MIN_CLEARED_KEY_COUNT: usize = 1 << 16;
+/// After groups that had about one row each, an optional aggregate passes this many batches through.
+const BYPASSED_BATCH_COUNT: u32 = 31;
+
+/// Outputs the groups of `aggregate`, if they are many and its input is in the order of a key. Also
+/// returns the index of that key.
+pub(crate) fn aggregate_in_order(
+    aggregate: &Aggregate,
+    input: Input<'_>,
+    context: &LocalContext,
+    filters: &[RuntimeFilter],
+    sink: &mut Sink<'_>,
+) -> Result<(Outcome, usize)> {
+    let find_source = |(index, (_, key)): (usize, &(ColumnId, Expr))| {
+        let source = Source::find_large(input, find_time_column(key)?, context)?;
+        has_many_groups(aggregate, index, &source, context).then_some((index, source))
+    };
+    let keys = aggregate.group_by.iter().enumerate();
+    let Some((time_index, source)) =
+        keys.filter(|_| has_plain_keys(aggregate)).find_map(find_source)
+    else {
+        return Ok((Outcome::DECLINED, 0));
+    };
+    let outcome = Outcome::from_attempt(|emitted_time| {
+        let mut groups = OrderedAggregate::open(aggregate, time_index, source, filters, context)?;
+        while let Some(rows) = groups.read_rows()? {
+            *emitted_time = get_times(&rows.columns[time_index])?.and_then(<[i64]>::last).copied();
+            if sink(rows)?.is_break() {
+                return Ok(Flow::Break(()));
+            }
+        }
+        Ok(Flow::Continue(()))
+    });
+    Ok((outcome?, time_index))
+}
+
+pub(crate) fn find_aggregate_source<'a>(
+    aggregate: &'a Aggregate,
+    time_index: usize,
+    context: &'a LocalContext,
+) -> Option<Source<'a>> {
+    let (_, key) = aggregate.group_by.get(time_index).filter(|_| has_plain_keys(aggregate))?;
+    let time = find_time_column(key)?;
+    let source = Source::find(&aggregate.input, time, context)
+        .filter(|source| has_many_groups(aggregate, time_index, source, context))?;
+    let summary = source.summary.clone().map_times(key, time)?;
+    Some(Source::new(time_index, summary, move |filters| {
+        let mut groups = OrderedAggregate::open(aggregate, time_index, source, &filters, context)?;
+        groups.may_bypass = aggregate.is_optional;
+        if aggregate.calls.is_empty() {
+            return Ok(Box::new(groups));
+        }
+        Ok(super::map_rows(Box::new(groups), time_index, move |groups, sink| {
+            sink(filter_groups(aggregate, &filters, groups)?)
+        }))
+    }))
+}
+
+/// Whether any row of a group can represent its keys.
+fn has_plain_keys(aggregate: &Aggregate) -> bool {
+    !aggregate.group_by.iter().any(|(_, key)| has_distinguishable_equal_values(key.get_type()))
+}
+
+fn list_other_keys(aggregate: &Aggregate, time_index: usize) -> impl Iterator<Item = &Expr> {
+    let keys = aggregate.group_by.iter().enumerate();
+    keys.filter(move |(index, _)| *index != time_index).map(|(_, (_, key))| key)
+}
+
+fn has_many_groups(
+    aggregate: &Aggregate,
+    time_index: usize,
+    source: &Source<'_>,
+    context: &LocalContext,
+) -> bool {
+    let (input, key): (&Plan, _) = (&aggregate.input, &aggregate.group_by[time_index].1);
+    let bucket_count =
+        find_time_column(key).and_then(|time| source.summary.count_buckets(key, time)).unwrap_or(1);
+    let other_keys = list_other_keys(aggregate, time_index).filter(|other| {
+        find_time_column(other).is_none_or(|time| Some(time) != find_time_column(key))
+    });
+    let row_count = source.summary.row_count;
+    let group_count = estimate_distinct_count(input, other_keys, context)
+        .saturating_mul(bucket_count)
+        .min(row_count);
+    let has_partials = aggregate.calls.iter().all(|(_, call)| call.is_mergeable())
+        && ScanPipeline::from_plan(input, context).is_some();
+    let min_group_count = context.resources.limits.min_ordered_row_count as u64;
+    min_group_count == 0
+        || bucket_count > 1
+            && group_count >= min_group_count
+            && !(has_partials && row_count >= MAX_SCANNED_ROWS_PER_GROUP * group_count)
+}
+
+struct OrderedAggregate<'a> {
+    aggregate: &'a Aggregate,
+    time_index: usize,
+    context: &'a LocalContext,
+    input: BoxedCursor<'a>,
+    columns: Vec<ColumnId>,
+    /// The keys other than the bucket.
+    keys: KeyTable,
+    /// For each of `keys`, the number of its latest group. The first group has number one.
+    latest_groups: Vec<u64>,
+    /// The time of the open bucket, and the number of its first group.
+    bucket: (Option<i64>, u64),
+    /// The numbers of the groups in `states`.
+    groups: std::ops::Range<u64>,
+    group_keys: Vec<Batch>,
+    key_bytes: usize,
+    states: Vec<CallState<'a>>,
+    /// The rows in `states`.
+    row_count: usize,
+    /// Whether the consumer accepts several rows for a group.
+    may_bypass: bool,
+    bypass_count: u32,
+    memory: StateMemory<'a>,
+}
+
+impl<'a> OrderedAggregate<'a> {
+    fn open(
+        aggregate: &'a Aggregate,
+        time_index: usize,
+        source: Source<'a>,
+        filters: &[RuntimeFilter],
+        context: &'a LocalContext,
+    ) -> Attempt<Self> {
+        Ok(Self {
+            aggregate,
+            time_index,
+            context,
+            input: source.open_cursor(translate_filters(filters, &aggregate.group_by))?,
+            columns: aggregate.input.get_column_ids(),
+            keys: KeyTable::new(aggregate.group_by.len() - 1),
+            latest_groups: Vec::new(),
+            bucket: (None, 1),
+            groups: 1..1,
+            group_keys: Vec::new(),
+            key_bytes: 0,
+            states: create_states(aggregate, context),
+            row_count: 0,
+            may_bypass: false,
+            bypass_count: 0,
+            memory: StateMemory::new(context),
+        })
+    }
+
+    fn count_groups(&self) -> usize {
+        (self.groups.end - self.groups.start) as usize
+    }
+
+    /// Evaluates the bucket only for the first and the last row, if they have the same.
+    fn evaluate_keys(&self, rows: &Batch) -> Result<Batch> {
+        let bucket = &self.aggregate.group_by[self.time_index].1;
+        let mut buckets = None;
+        if bucket.as_column().is_none() {
+            let ends =
+                evaluate(bucket, &self.columns, &rows.take(&[0, rows.row_count as u32 - 1]))?;
+            let first = ends.get_value(0);
+            buckets = (first == ends.get_value(1))
+                .then(|| Arc::new(Column::repeat(&first, rows.row_count)));
+        }
+        let mut keys =
+            evaluate_all(list_other_keys(self.aggregate, self.time_index), &self.columns, rows)?;
+        let buckets = buckets.map_or_else(|| evaluate(bucket, &self.columns, rows), Ok)?;
+        keys.columns.insert(self.time_index, buckets);
+        Ok(keys)
+    }
+
+    fn add_rows(&mut self, rows: &Batch, keys: &Batch) -> Attempt<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let mut other_keys = keys.clone();
+        let buckets = other_keys.columns.remove(self.time_index);
+        let key_ids = self.keys.insert_keys(&other_keys);
+        self.latest_groups.resize(self.keys.key_count(), 0);
+        let (groups, first_rows) = match get_times(&buckets)? {
+            Some(times) => self.assign_groups(&key_ids, times.iter().map(|&time| Some(time))),
+            None => self.assign_groups(&key_ids, std::iter::repeat(None)),
+        };
+        if !first_rows.is_empty() {
+            let new_keys = if first_rows.len() == keys.row_count {
+                keys.clone()
+            } else {
+                keys.take(&first_rows)
+            };
+            self.key_bytes += new_keys.estimate_bytes();
+            self.group_keys.push(new_keys);
+        }
+        self.update_states(&groups, rows)?;
+        let state_bytes: usize = self.states.iter().map(CallState::estimate_bytes).sum();
+        let table_bytes = self.keys.estimate_bytes() + size_of_val(self.latest_groups.as_slice());
+        self.memory.reserve_state(self.count_groups(), table_bytes + self.key_bytes + state_bytes)
+    }
+
+    fn update_states(&mut self, groups: &[u32], rows: &Batch) -> Result<()> {
+        let group_count = self.count_groups();
+        self.row_count += rows.row_count;
+        self.states
+            .iter_mut()
+            .try_for_each(|state| state.add_chunk(groups, group_count, &self.columns, rows))
+    }
+
+    /// Returns each row's index in `states`, and the rows that start a group.
+    #[inline(always)]
+    fn assign_groups(
+        &mut self,
+        key_ids: &[u32],
+        times: impl Iterator<Item = Option<i64>>,
+    ) -> (Vec<u32>, Vec<u32>) {
+        let (mut groups, mut first_rows) = (vec![0; key_ids.len()], vec![0; key_ids.len()]);
+        let ((mut bucket, mut bucket_start), start) = (self.bucket, self.groups.start);
+        let (old_end, mut end, latest_groups) =
+            (self.groups.end, self.groups.end, self.latest_groups.as_mut_slice());
+        for (row, ((group, &key), time)) in (0..).zip(groups.iter_mut().zip(key_ids).zip(times)) {
+            bucket_start = std::hint::select_unpredictable(time == bucket, bucket_start, end);
+            bucket = time;
+            let latest = &mut latest_groups[key as usize];
+            let is_new = *latest < bucket_start;
+            *latest = std::hint::select_unpredictable(is_new, end, *latest);
+            *group = (*latest - start) as u32;
+            first_rows[(end - old_end) as usize] = row;
+            end += u64::from(is_new);
+        }
+        first_rows.truncate((end - old_end) as usize);
+        (self.bucket, self.groups.end) = ((bucket, bucket_start), end);
+        (groups, first_rows)
+    }
+
+    /// Removes and returns all groups, if there are any.
+    fn take_groups(&mut self) -> Result<Option<Batch>> {
+        let group_count = self.count_groups();
+        if group_count == 0 {
+            return Ok(None);
+        }
+        let mut output = Batch::concatenate(
+            self.aggregate.group_by.len(),
+            &std::mem::take(&mut self.group_keys),
+        );
+        for state in
+            std::mem::replace(&mut self.states, create_states(self.aggregate, self.context))
+        {
+            output.columns.push(Arc::new(state.finish(group_count)?));
+        }
+        if self.keys.key_count() > MIN_CLEARED_KEY_COUNT.max(4 * group_count) {
+            self.keys.clear();
+            self.latest_groups.clear();
+        }
+        (self.groups.start, self.bucket.1) = (self.groups.end, self.groups.end);
+        (self.row_count, self.key_bytes) = (0, 0);
+        Ok(Some(output))
+    }
+
+    /// Returns the first row of the last bucket of `keys`, if the buckets before it should be output.
+    fn find_output_boundary(&self, keys: &Batch) -> Attempt<Option<usize>> {
+        let Some(times) = get_times(&keys.columns[self.time_index])? else {
+            return Ok(self.bucket.0.map(|_| 0));
+        };
+        let last_time = times[times.len() - 1];
+        let boundary = times.partition_point(|&time| time < last_time);
+        let min_row_count = self.context.resources.limits.batch_row_count.min(CHUNK_ROW_COUNT / 2);
+        let is_due = Some(last_time) != self.bucket.0 && self.row_count + boundary >= min_row_count;
+        Ok(is_due.then_some(boundary))
+    }
+}
+
+impl Cursor for OrderedAggregate<'_> {
+    fn read_rows(&mut self) -> Attempt<Option<Batch>> {
+        while let Some(rows) = self.input.read_rows()? {
+            let keys = self.evaluate_keys(&rows)?;
+            if self.bypass_count > 0 {
+                self.bypass_count -= 1;
+                self.groups.end += rows.row_count as u64;
+                self.group_keys.push(keys);
+                self.update_states(&Vec::from_iter(0..rows.row_count as u32), &rows)?;
+                return Ok(self.take_groups()?);
+            }
+            let Some(boundary) = self.find_output_boundary(&keys)? else {
+                self.add_rows(&rows, &keys)?;
+                continue;
+            };
+            self.add_rows(&rows.slice(0..boundary), &keys.slice(0..boundary))?;
+            let later_rows = boundary..rows.row_count;
+            let (rows, keys) = (rows.slice(later_rows.clone()), keys.slice(later_rows));
+            let is_nearly_unique = 3 * self.count_groups() > 2 * self.row_count;
+            if self.may_bypass && is_nearly_unique && !keys.columns[self.time_index].is_null(0) {
+                self.bypass_count = BYPASSED_BATCH_COUNT;
+                self.add_rows(&rows, &keys)?;
+                return Ok(self.take_groups()?);
+            }
+            let output = self.take_groups()?;
+            self.add_rows(&rows, &keys)?;
+            if output.is_some() {
+                return Ok(output);
+            }
+        }
+        Ok(self.take_groups()?)
+    }
+}
+
+fn create_states<'a>(aggregate: &'a Aggregate, context: &'a LocalContext) -> Vec<CallState<'a>> {
+    let create_state =
+        |(_, call): &'a (ColumnId, AggregateCall)| CallState::new(call, true, context);
+    aggregate.calls.iter().map(create_state).collect()
+}

@@ -1,0 +1,262 @@
+//! Evaluates a window in one pass over rows in time order, with each partition's state in an array.
+//!
+//! Every call is a *kernel*, which reads only the current and earlier rows of the partition, followed
+//! by a *delay* of some rows. `lag` is the delay of its argument. If a call reads up to `n` following
+//! rows, all columns and results are delayed by up to `n` more, and `n` rounds of padding rows at the
+//! end push the last rows out. A descending order is evaluated backwards: `lag` becomes `lead`.
+
+mod call;
+mod delay;
+mod frames;
+mod ties;
+
+use std::sync::Arc;
+
+use call::{StreamingCall, WindowRows};
+use cutwise_algebra::{Window, WindowCall, WindowFunction};
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_types::simd::map_slice;
+use cutwise_types::{Batch, Result, find_set_indexes};
+use delay::Delay;
+use ties::TieBreaker;
+
+use crate::LocalContext;
+use crate::keys::KeyTable;
+use crate::ordered::{
+    Attempt, Cursor, Outcome, Source, StateMemory, TimeGroups, get_times, skip_emitted_rows,
+};
+use crate::relation::evaluate_all;
+use crate::stream::{Flow, Input, Sink};
+
+/// Evaluates `window` in time order as far as possible, and the rest by `evaluate_sorted`.
+pub(super) fn stream_in_order(
+    window: &Window,
+    input: Input<'_>,
+    context: &LocalContext,
+    sink: &mut Sink<'_>,
+    evaluate_sorted: impl FnOnce(&Window, &mut Sink<'_>) -> Result<Flow>,
+) -> Result<Flow> {
+    let find_source = |time| Source::find_large(input, time, context);
+    let Some((source, calls)) = plan_calls(window, find_source) else {
+        return evaluate_sorted(window, sink);
+    };
+    let delay = calls.iter().map(StreamingCall::get_lookahead).max().unwrap_or(0);
+    let outcome = Outcome::from_attempt(|emitted_time| {
+        let mut cursor = StreamingWindow::open(window, source, calls, context)?;
+        while let Some(rows) = cursor.read_rows()? {
+            *emitted_time = cursor.last_time;
+            if sink(rows)?.is_break() {
+                return Ok(Flow::Break(()));
+            }
+        }
+        Ok(Flow::Continue(()))
+    })?;
+    let emitted_time = match outcome {
+        Outcome::Finished(flow) => return Ok(flow),
+        Outcome::Abandoned(None) => return evaluate_sorted(window, sink),
+        Outcome::Abandoned(Some(time)) => time,
+    };
+    // A row was output when the row that is `delay` rows later had arrived.
+    let key = &window.order_by[0];
+    let arrival = WindowCall {
+        arguments: vec![key.expr.clone(), Expr::bigint(delay as i64)],
+        data_type: key.expr.get_type().clone(),
+        ..WindowCall::rank_rows(if key.is_descending {
+            WindowFunction::Lag
+        } else {
+            WindowFunction::Lead
+        })
+    };
+    let mut window = window.clone();
+    window.calls.push((ColumnId(u32::MAX), arrival));
+    evaluate_sorted(&window, &mut |rows| {
+        let index = rows.columns.len() - 1;
+        skip_emitted_rows(rows, index, emitted_time, &mut |mut rows| {
+            rows.columns.truncate(index);
+            sink(rows)
+        })
+    })
+}
+
+/// Returns `None` unless the output of `window` is in the order of `time`.
+pub(crate) fn find_window_source<'a>(
+    window: &'a Window,
+    time: ColumnId,
+    context: &'a LocalContext,
+) -> Option<Source<'a>> {
+    let find_source = |key| Source::find(&window.input, time, context).filter(|_| key == time);
+    let (source, calls) = plan_calls(window, find_source)?;
+    calls.iter().all(|call| call.get_lookahead() == 0).then(|| {
+        Source::new(source.time_index, source.summary.clone(), move |_| {
+            Ok(Box::new(StreamingWindow::open(window, source, calls, context)?))
+        })
+    })
+}
+
+fn plan_calls<'a>(
+    window: &'a Window,
+    find_source: impl FnOnce(ColumnId) -> Option<Source<'a>>,
+) -> Option<(Source<'a>, Vec<StreamingCall<'a>>)> {
+    let key = window.order_by.first()?;
+    let calls = window.calls.iter().map(|(_, call)| StreamingCall::new(call, key));
+    let calls = calls.collect::<Option<_>>()?;
+    let source = find_source(key.expr.as_column()?)?;
+    let has_nulls_last = key.nulls_first == key.is_descending;
+    (has_nulls_last || !source.summary.may_have_nulls).then_some((source, calls))
+}
+
+struct StreamingWindow<'a> {
+    window: &'a Window,
+    columns: Vec<ColumnId>,
+    time_index: usize,
+    input: TimeGroups<'a>,
+    partitions: KeyTable,
+    ties: TieBreaker<'a>,
+    /// The rows of each partition so far, if anything reads them.
+    row_counts: Option<Vec<i64>>,
+    calls: Vec<StreamingCall<'a>>,
+    /// The most following rows that a call reads.
+    lookahead: usize,
+    /// One for each input column, unless `lookahead` is zero.
+    column_delays: Vec<Delay>,
+    /// The rounds of padding that are still due, once the input has ended.
+    padding_count: Option<usize>,
+    last_time: Option<i64>,
+    memory: StateMemory<'a>,
+}
+
+impl<'a> StreamingWindow<'a> {
+    fn open(
+        window: &'a Window,
+        source: Source<'a>,
+        mut calls: Vec<StreamingCall<'a>>,
+        context: &'a LocalContext,
+    ) -> Attempt<Self> {
+        let lookahead = calls.iter().map(StreamingCall::get_lookahead).max().unwrap_or(0);
+        calls.iter_mut().for_each(|call| call.set_lookahead(lookahead));
+        let (columns, time_index) = (window.input.get_column_ids(), source.time_index);
+        let delayed_count = if lookahead > 0 { columns.len() } else { 0 };
+        Ok(Self {
+            window,
+            time_index,
+            input: TimeGroups::new(source.open_cursor(Vec::new())?, time_index, context),
+            partitions: KeyTable::new(window.partition_by.len()),
+            ties: TieBreaker::new(window),
+            row_counts: (lookahead > 0 || calls.iter().any(StreamingCall::reads_row_numbers))
+                .then(Vec::new),
+            calls,
+            lookahead,
+            column_delays: (0..delayed_count).map(|_| Delay::new(lookahead)).collect(),
+            columns,
+            padding_count: None,
+            last_time: None,
+            memory: StateMemory::new(context),
+        })
+    }
+
+    fn add_rows(&mut self, mut rows: Batch) -> Attempt<Batch> {
+        let mut keys = self.partitions.insert_keys(&evaluate_all(
+            &self.window.partition_by,
+            &self.columns,
+            &rows,
+        )?);
+        let key_count = self.partitions.key_count();
+        let call_bytes = self.calls.iter().map(|call| call.estimate_bytes(key_count));
+        let column_bytes = self.column_delays.iter().map(|delay| delay.estimate_bytes(key_count));
+        let key_bytes = self.partitions.estimate_bytes() + 3 * size_of::<i64>() * key_count;
+        self.memory
+            .reserve_state(key_count, key_bytes + call_bytes.chain(column_bytes).sum::<usize>())?;
+        let time_column = rows.columns[self.time_index].clone();
+        let times = get_times(&time_column)?;
+        let peers = self.ties.order_ties(&mut rows, &mut keys, key_count, times)?;
+        self.last_time = times.and_then(<[i64]>::last).copied();
+        let row_numbers = self.number_rows(&keys);
+        let inputs = WindowRows {
+            columns: &self.columns,
+            rows: Some(&rows),
+            times,
+            keys: &keys,
+            key_count,
+            row_numbers: &row_numbers,
+            peers: peers.as_ref(),
+        };
+        compute_output(&mut self.calls, &mut self.column_delays, self.lookahead, &inputs)
+    }
+
+    /// Adds a row without values to each partition.
+    fn add_padding(&mut self) -> Attempt<Batch> {
+        let keys = Vec::from_iter(0..self.partitions.key_count() as u32);
+        let row_numbers = self.number_rows(&keys);
+        let inputs = WindowRows {
+            columns: &self.columns,
+            rows: None,
+            times: None,
+            keys: &keys,
+            key_count: keys.len(),
+            row_numbers: &row_numbers,
+            peers: None,
+        };
+        compute_output(&mut self.calls, &mut self.column_delays, self.lookahead, &inputs)
+    }
+
+    fn number_rows(&mut self, keys: &[u32]) -> Vec<i64> {
+        let Some(counts) = &mut self.row_counts else { return Vec::new() };
+        counts.resize(self.partitions.key_count(), 0);
+        let counts = counts.as_mut_slice();
+        map_slice(keys, move |key| {
+            counts[key as usize] += 1;
+            counts[key as usize]
+        })
+    }
+}
+
+fn compute_output(
+    calls: &mut [StreamingCall<'_>],
+    column_delays: &mut [Delay],
+    lookahead: usize,
+    inputs: &WindowRows<'_>,
+) -> Attempt<Batch> {
+    let create_padding = || Batch::empty(inputs.columns.len()).take_or_null(inputs.keys);
+    let mut output = inputs.rows.map_or_else(create_padding, Batch::clone);
+    for (column, delay) in output.columns.iter_mut().zip(column_delays) {
+        *column = Arc::new(delay.shift_values(inputs.keys, inputs.key_count, column));
+    }
+    let mut results =
+        calls.iter_mut().map(|call| call.compute_results(inputs)).collect::<Attempt<Vec<_>>>()?;
+    let first_number = lookahead as i64 + 1;
+    let is_due = map_slice(inputs.row_numbers, move |number| number >= first_number);
+    if is_due.contains(&false) {
+        let rows = find_set_indexes(&is_due);
+        output = output.take(&rows);
+        results = results.iter().map(|results| results.take(&rows)).collect();
+    }
+    for (call, results) in calls.iter().zip(results) {
+        let column = call.finish_results(results, inputs.columns, &output)?;
+        output.columns.push(column);
+    }
+    Ok(output)
+}
+
+impl Cursor for StreamingWindow<'_> {
+    fn read_rows(&mut self) -> Attempt<Option<Batch>> {
+        loop {
+            let output = match self.padding_count {
+                Some(0) => return Ok(None),
+                Some(count) => {
+                    self.padding_count = Some(count - 1);
+                    self.add_padding()?
+                }
+                None => match self.input.read_rows()? {
+                    Some(rows) => self.add_rows(rows)?,
+                    None => {
+                        self.padding_count = Some(self.lookahead);
+                        continue;
+                    }
+                },
+            };
+            if !output.is_empty() {
+                return Ok(Some(output));
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Orders the rows of a partition that have equal times, as a sort of the whole partition would.
+
+use std::mem::replace;
+
+use cutwise_algebra::{Window, has_distinguishable_equal_values};
+use cutwise_expression::{ColumnId, evaluate};
+use cutwise_types::{Batch, ColumnData, Result, find_set_indexes};
+
+use crate::relation::take_indexes;
+use crate::sort::{SortColumn, mark_changes, sort_rows};
+
+/// For each row of a batch, the first and the last row that equals it in the window's `order_by`.
+pub(super) struct Peers {
+    pub first_rows: Vec<u32>,
+    pub last_rows: Vec<u32>,
+}
+
+pub(super) struct TieBreaker<'a> {
+    window: &'a Window,
+    columns: Vec<ColumnId>,
+    reads_peers: bool,
+    /// Whether rows of one partition and time may differ, or a call depends on ties.
+    is_needed: bool,
+    /// The latest time of each partition.
+    last_times: Vec<i64>,
+    /// The latest row of each partition in the last batch with a tie. Other entries are arbitrary.
+    last_rows: Vec<u32>,
+}
+
+impl<'a> TieBreaker<'a> {
+    pub fn new(window: &'a Window) -> Self {
+        let reads_peers = window.calls.iter().any(|(_, call)| call.reads_peers());
+        let keys = window.partition_by.iter().chain([&window.order_by[0].expr]);
+        let is_needed = reads_peers
+            || window.input.get_fields().iter().any(|field| {
+                has_distinguishable_equal_values(&field.data_type)
+                    || keys.clone().all(|key| key.as_column() != Some(field.id))
+            });
+        let columns = window.input.get_column_ids();
+        Self {
+            window,
+            columns,
+            reads_peers,
+            is_needed,
+            last_times: Vec::new(),
+            last_rows: Vec::new(),
+        }
+    }
+
+    /// `rows` has all rows of its `times`, which are `None` for NULL, and `keys` has their partitions.
+    /// Returns `None` if no call reads peers, or if each row is its only peer.
+    pub fn order_ties(
+        &mut self,
+        rows: &mut Batch,
+        keys: &mut Vec<u32>,
+        key_count: usize,
+        times: Option<&[i64]>,
+    ) -> Result<Option<Peers>> {
+        if !self.is_needed || times.is_some_and(|times| !self.may_have_ties(keys, key_count, times))
+        {
+            return Ok(None);
+        }
+        let positions = self.find_tied_rows(keys, key_count, times);
+        if positions.is_empty() {
+            return Ok(None);
+        }
+        let tied_rows = rows.take(&positions);
+        let sort_keys = self.window.order_by.iter().chain(&self.window.tie_breakers);
+        let mut sort_columns = sort_keys
+            .map(|key| Ok(SortColumn::new(evaluate(&key.expr, &self.columns, &tied_rows)?, key)))
+            .collect::<Result<Vec<_>>>()?;
+        let tied_keys =
+            ColumnData::Integer(positions.iter().map(|&row| keys[row as usize].into()).collect());
+        sort_columns.insert(1, SortColumn::ascending(std::sync::Arc::new(tied_keys.into())));
+        let mut order = sort_rows(&sort_columns, &tied_rows.columns, positions.len());
+        if self.window.order_by[0].is_descending {
+            order.reverse();
+        }
+        let mut sources = Vec::from_iter(0..rows.row_count as u32);
+        for (&position, &index) in positions.iter().zip(&order) {
+            sources[position as usize] = positions[index as usize];
+        }
+        (*rows, *keys) = (rows.take(&sources), take_indexes(keys, &sources));
+        Ok(self.reads_peers.then(|| {
+            let mut is_first = vec![false; order.len()];
+            for key in &sort_columns[..=self.window.order_by.len()] {
+                mark_changes(&key.column.take(&order), &mut is_first);
+            }
+            list_peers(&positions, &is_first, rows.row_count)
+        }))
+    }
+
+    fn may_have_ties(&mut self, keys: &[u32], key_count: usize, times: &[i64]) -> bool {
+        self.last_times.resize(key_count, i64::MIN);
+        let last_times = self.last_times.as_mut_slice();
+        let rows = keys.iter().zip(times);
+        rows.fold(false, |is_tied, (&key, &time)| {
+            is_tied | (replace(&mut last_times[key as usize], time) == time)
+        })
+    }
+
+    fn find_tied_rows(
+        &mut self,
+        keys: &[u32],
+        key_count: usize,
+        times: Option<&[i64]>,
+    ) -> Vec<u32> {
+        self.last_rows.resize(key_count, 0);
+        let mut is_tied = vec![false; keys.len()];
+        for (row, &key) in keys.iter().enumerate() {
+            let previous = replace(&mut self.last_rows[key as usize], row as u32) as usize;
+            let previous = previous.min(row);
+            if times.is_none_or(|times| times[previous] == times[row])
+                & (keys[previous] == key)
+                & (previous < row)
+            {
+                (is_tied[previous], is_tied[row]) = (true, true);
+            }
+        }
+        find_set_indexes(&is_tied)
+    }
+}
+
+/// `is_first` tells which of the `tied_rows`, apart from the first one, starts a group of peers.
+fn list_peers(tied_rows: &[u32], is_first: &[bool], row_count: usize) -> Peers {
+    let mut first_rows = Vec::from_iter(0..row_count as u32);
+    let (mut last_rows, mut start) = (first_rows.clone(), 0);
+    for end in
+        find_set_indexes(is_first).into_iter().map(|index| index as usize).chain([tied_rows.len()])
+    {
+        for &row in &tied_rows[start..end] {
+            (first_rows[row as usize], last_rows[row as usize]) =
+                (tied_rows[start], tied_rows[end - 1]);
+        }
+        start = end;
+    }
+    Peers { first_rows, last_rows }
+}

@@ -1,0 +1,496 @@
+//! Operators that use the time order give the rows of the general ones, on every layout, and also
+//! when they are abandoned halfway.
+
+use std::sync::Arc;
+
+use cutwise_algebra::{
+    AggregateCall, AggregateFunction, ColumnAllocator, FrameBound, FrameUnit, JoinKey, JoinKind,
+    Plan, Scan, ScanColumn, SortKey, Window, WindowCall, WindowFrame, WindowFunction,
+};
+use cutwise_expression::{ColumnId, DatetimeFunction, Expr, Field, Function};
+use cutwise_operators::{LocalContext, execute_local};
+use cutwise_segment::{Part, PartRows, Segment, TableSnapshot};
+use cutwise_types::{
+    Batch, DataType, Interval, NodeId, NodeSet, Numeric, SqlState, TableId, Value,
+};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::create_context;
+use crate::reference::Row;
+use crate::spilling::MemoryStorage;
+
+const MINUTE: i64 = 60_000_000;
+/// The time, two keys and three measures.
+const COLUMN_TYPES: [DataType; 6] = {
+    use DataType::*;
+    [Timestamp, BigInt, Text, Numeric(Some((12, 2))), Double, Numeric(None)]
+};
+
+struct Generator {
+    rng: ChaCha8Rng,
+    allocator: ColumnAllocator,
+}
+
+fn create_minutes(count: i64) -> Expr {
+    Expr::literal(Value::Interval(Interval::from_length(count * MINUTE, false)), DataType::Interval)
+}
+
+fn shift_time(time: Expr, minutes: i64) -> Expr {
+    match minutes {
+        0 => time,
+        _ => Expr::call(Function::Add, vec![time, create_minutes(minutes)], DataType::Timestamp),
+    }
+}
+
+fn list_columns(plan: &Plan) -> Vec<Expr> {
+    plan.get_fields().iter().map(Field::to_expr).collect()
+}
+
+impl Generator {
+    fn new(seed: u64) -> Self {
+        Self {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            allocator: ColumnAllocator::start_at(ColumnId(0)),
+        }
+    }
+
+    fn choose_item<T: Clone>(&mut self, items: &[T]) -> T {
+        items.choose(&mut self.rng).unwrap().clone()
+    }
+
+    /// Returns rows in the order of their arrival.
+    fn generate_rows(&mut self, row_count: i64) -> Vec<Row> {
+        let (key_count, rows_per_time) =
+            (self.choose_item(&[1, 4, 30]), self.choose_item(&[1, 3, 40]));
+        let [late_share, null_share, unusual_share] =
+            [(); 3].map(|()| self.choose_item(&[0.0, 0.0, 0.005, 0.1]));
+        let rng = &mut self.rng;
+        let generate_row = |index: i64| {
+            let delay = if rng.random_bool(late_share) { rng.random_range(0..60) } else { 0 };
+            let [key, amount] =
+                [rng.random_range(0..key_count + index / 100), rng.random_range(-9..9)];
+            let mut row = vec![
+                Value::Integer((index / rows_per_time - delay) * MINUTE),
+                Value::Integer(key * 1_000_003),
+                format!("state{}", key % 3 + index / 150).into(),
+                Value::Numeric(Numeric::new(amount * 25, 2)),
+                Value::Float(amount as f64 / 10.0),
+                Value::Numeric(Numeric::new(amount, 1)),
+            ];
+            if rng.random_bool(unusual_share) {
+                row[4] = Value::Float(
+                    *[-0.0, 1e300, 1e-200, f64::NAN, f64::INFINITY].choose(rng).unwrap(),
+                );
+                row[5] = Value::Numeric(
+                    [Numeric::new(amount * 10, 2), Numeric::new(i64::MAX, 1)]
+                        .choose(rng)
+                        .unwrap()
+                        .clone(),
+                );
+            }
+            if rng.random_bool(unusual_share / 20.0) {
+                row[0] = Value::Integer(if rng.random() { i64::MIN } else { i64::MAX });
+            }
+            row.iter_mut()
+                .filter(|_| rng.random_bool(null_share))
+                .for_each(|value| *value = Value::Null);
+            row
+        };
+        (0..row_count).map(generate_row).collect()
+    }
+
+    /// Some parts are sorted, and some rows are deleted. An update also appends its row to the table.
+    fn generate_snapshot(&mut self, row_count: i64, part_length: usize) -> Arc<TableSnapshot> {
+        let (mut rows, mut snapshot) = (self.generate_rows(row_count), TableSnapshot::default());
+        if self.rng.random_bool(0.05) {
+            rows.shuffle(&mut self.rng);
+        }
+        let mut updated_rows = Vec::new();
+        for rows in rows.chunks_mut(part_length) {
+            if self.rng.random() {
+                rows.sort_by(|left, right| left[0].compare(&right[0]));
+            }
+            let deleted_share = self.choose_item(&[0.0, 0.0, 0.0, 0.05, 1.0]);
+            let deleted = Vec::from_iter(
+                (0..rows.len() as u32).filter(|_| self.rng.random_bool(deleted_share)),
+            );
+            updated_rows.extend(deleted.first().map(|&row| rows[row as usize].clone()));
+            let batch = Batch::from_rows(COLUMN_TYPES.len(), rows);
+            let rows = match self.rng.random_bool(0.8) {
+                true => PartRows::Segment(Segment::open(Segment::encode(&batch)).unwrap()),
+                false => PartRows::Memory(batch),
+            };
+            let deleted = (!deleted.is_empty()).then(|| Arc::new(deleted.into_iter().collect()));
+            snapshot.parts.push(Part { first_row_id: snapshot.next_row_id(), rows, deleted });
+        }
+        if !updated_rows.is_empty() {
+            let rows = PartRows::Memory(Batch::from_rows(COLUMN_TYPES.len(), &updated_rows));
+            snapshot.parts.push(Part { first_row_id: snapshot.next_row_id(), rows, deleted: None });
+        }
+        Arc::new(snapshot)
+    }
+
+    fn generate_scan(&mut self, table: u32) -> Plan {
+        let fields = COLUMN_TYPES.map(|data_type| self.allocator.allocate_field(data_type));
+        let columns = (0..).map(ScanColumn::Stored).zip(fields).collect();
+        Plan::Scan(Scan { table: TableId(table), columns, homes: NodeSet::single(NodeId(0)) })
+    }
+
+    fn generate_condition(&mut self, columns: &[Expr]) -> Expr {
+        let (column, value) = match self.rng.random() {
+            true => (&columns[0], Value::Integer(self.rng.random_range(0..100) * MINUTE)),
+            false => {
+                (&columns[3], Value::Numeric(Numeric::new(self.rng.random_range(-200..200), 2)))
+            }
+        };
+        let comparison = self.choose_item(&[Function::Less, Function::GreaterOrEqual]);
+        Expr::predicate(
+            comparison,
+            vec![column.clone(), Expr::literal(value, column.get_type().clone())],
+        )
+    }
+
+    /// The first columns of the result have the types of a scan.
+    fn generate_input(&mut self, depth: u32) -> Plan {
+        if depth == 0 {
+            let table = self.rng.random_range(0..2);
+            return self.generate_scan(table);
+        }
+        let input = self.generate_input(depth - 1);
+        let (columns, fields) = (list_columns(&input), input.get_fields());
+        match self.rng.random_range(0..7) {
+            0 => input.filter(self.generate_condition(&columns)),
+            1 => {
+                let mut outputs = Vec::from_iter(
+                    columns.into_iter().map(|column| (self.allocator.allocate_id(), column)),
+                );
+                outputs[0].1 = self.generate_bucket(outputs[0].1.clone());
+                input.project(outputs)
+            }
+            2 => {
+                let mut other = self.generate_input(0);
+                if self.rng.random() {
+                    let key = SortKey {
+                        expr: list_columns(&other).remove(3),
+                        is_descending: false,
+                        nulls_first: false,
+                    };
+                    other = other.sort(vec![key], 0, Some(20));
+                }
+                let input = input.select_fields(fields[..COLUMN_TYPES.len()].to_vec());
+                let fields =
+                    COLUMN_TYPES.map(|data_type| self.allocator.allocate_field(data_type)).to_vec();
+                Plan::UnionAll { inputs: vec![input, other], fields }
+            }
+            3 => {
+                let field = self.allocator.allocate_field(DataType::BigInt);
+                let keys = self.choose_item(&[&[][..], &[0, 2_000_006], &[0, 0]]);
+                let rows = keys.iter().map(|&key| vec![Value::Integer(key)]).collect();
+                let key = JoinKey {
+                    left: columns[1].clone(),
+                    right: field.to_expr(),
+                    nulls_equal: self.rng.random(),
+                };
+                let kind = self.choose_item(&[
+                    JoinKind::Inner,
+                    JoinKind::Left,
+                    JoinKind::Semi,
+                    JoinKind::Anti,
+                ]);
+                input.join(kind, Plan::Values { fields: vec![field], rows }, vec![key], None)
+            }
+            4 => {
+                let keys = [
+                    self.generate_bucket(columns[0].clone()),
+                    columns[1].clone(),
+                    columns[2].clone(),
+                ];
+                let calls = columns[3..6].iter().map(|column| {
+                    AggregateCall::new(
+                        AggregateFunction::Max,
+                        vec![column.clone()],
+                        column.get_type().clone(),
+                    )
+                });
+                let calls = calls.map(|call| (self.allocator.allocate_id(), call)).collect();
+                input.aggregate(keys.map(|key| (self.allocator.allocate_id(), key)).to_vec(), calls)
+            }
+            5 => self.add_window(input),
+            _ => input,
+        }
+    }
+
+    fn generate_bucket(&mut self, time: Expr) -> Expr {
+        let origin = Expr::literal(Value::Integer(0), DataType::Timestamp);
+        match self.rng.random_range(0..4) {
+            0 => {
+                let arguments = vec![create_minutes(self.choose_item(&[2, 7])), time, origin];
+                Expr::call(
+                    Function::Datetime(DatetimeFunction::DateBin),
+                    arguments,
+                    DataType::Timestamp,
+                )
+            }
+            1 => shift_time(time, -3),
+            _ => time,
+        }
+    }
+
+    fn generate_aggregate_call(&mut self, columns: &[Expr]) -> AggregateCall {
+        use AggregateFunction::{Count, Max, Min, Sum};
+        let argument = self.choose_item(&columns[..COLUMN_TYPES.len()]);
+        let call = match (
+            self.choose_item(&[Count, Sum, Sum, Sum, Min, Max]),
+            argument.get_type().clone(),
+        ) {
+            (Sum, DataType::Double) => {
+                AggregateCall::new(Sum, vec![argument], DataType::ExactFloat)
+            }
+            (Sum, DataType::BigInt | DataType::Numeric(_)) => {
+                AggregateCall::new(Sum, vec![argument], DataType::Numeric(None))
+            }
+            (Sum, _) => AggregateCall::count_rows(),
+            (Count, _) => AggregateCall::new(Count, vec![argument], DataType::BigInt),
+            (function, data_type) => AggregateCall::new(function, vec![argument], data_type),
+        };
+        AggregateCall {
+            filter: self.rng.random_bool(0.2).then(|| self.generate_condition(columns)),
+            ..call
+        }
+    }
+
+    fn generate_keys(&mut self, columns: &[Expr]) -> Vec<Expr> {
+        let indexes = self.choose_item(&[&[][..], &[1], &[1], &[2], &[1, 2]]);
+        indexes.iter().map(|&index| columns[index].clone()).collect()
+    }
+
+    fn generate_frame(&mut self, key: &SortKey, has_one_key: bool) -> WindowFrame {
+        let (first, length) = (self.rng.random_range(-4..3), self.rng.random_range(0..4));
+        let (unit, mut bounds) = match self.rng.random_range(0..6) {
+            0 => (FrameUnit::Range, [FrameBound::Unbounded, FrameBound::CurrentRow]),
+            1 => (FrameUnit::Rows, [FrameBound::Unbounded, FrameBound::Offset(first)]),
+            2 | 3 if has_one_key => (
+                FrameUnit::Range,
+                [
+                    FrameBound::KeyValue(shift_time(key.expr.clone(), -3 * length)),
+                    FrameBound::CurrentRow,
+                ],
+            ),
+            _ => {
+                return WindowFrame {
+                    unit: FrameUnit::Rows,
+                    start: FrameBound::Offset(first),
+                    end: FrameBound::Offset(first + length),
+                };
+            }
+        };
+        if key.is_descending {
+            bounds.reverse();
+        }
+        let [start, end] = bounds;
+        WindowFrame { unit, start, end }
+    }
+
+    fn add_window(&mut self, input: Plan) -> Plan {
+        use WindowFunction::{Aggregate, DenseRank, Lag, Lead, Rank, RowNumber};
+        let (columns, is_descending) = (list_columns(&input), self.rng.random_bool(0.25));
+        let nulls_first = is_descending != self.rng.random_bool(0.1);
+        let mut order_by = vec![SortKey { expr: columns[0].clone(), is_descending, nulls_first }];
+        let second_key = SortKey {
+            expr: columns[3].clone(),
+            is_descending: self.rng.random(),
+            nulls_first: self.rng.random(),
+        };
+        let mut tie_breakers = Vec::new();
+        match self.rng.random_range(0..5) {
+            0 => order_by.push(second_key),
+            1 => tie_breakers.push(second_key),
+            _ => {}
+        }
+        let mut calls = Vec::new();
+        for _ in 0..self.rng.random_range(1..3) {
+            let call = match self.rng.random_range(0..5) {
+                0 => WindowCall::rank_rows(self.choose_item(&[RowNumber, Rank, DenseRank])),
+                1 | 2 => {
+                    let value = self.choose_item(&columns);
+                    let data_type = value.get_type().clone();
+                    let default = if self.rng.random() {
+                        value.clone()
+                    } else {
+                        Expr::null(data_type.clone())
+                    };
+                    let arguments =
+                        vec![value, Expr::bigint(self.choose_item(&[-2, 0, 1, 1, 3])), default];
+                    WindowCall {
+                        arguments,
+                        data_type,
+                        ..WindowCall::rank_rows(self.choose_item(&[Lag, Lag, Lead]))
+                    }
+                }
+                _ => {
+                    let (call, frame) = (
+                        self.generate_aggregate_call(&columns),
+                        self.generate_frame(&order_by[0], order_by.len() == 1),
+                    );
+                    WindowCall {
+                        data_type: call.data_type.clone(),
+                        function: Aggregate(Box::new(call)),
+                        arguments: Vec::new(),
+                        frame,
+                    }
+                }
+            };
+            calls.push((self.allocator.allocate_id(), call));
+        }
+        let partition_by = self.generate_keys(&columns);
+        Plan::Window(Box::new(Window { input, partition_by, order_by, tie_breakers, calls }))
+    }
+
+    fn add_aggregate(&mut self, input: Plan) -> Plan {
+        let columns = list_columns(&input);
+        let mut keys = self.generate_keys(&columns);
+        keys.insert(
+            self.rng.random_range(0..=keys.len()),
+            self.generate_bucket(columns[0].clone()),
+        );
+        let mut calls = Vec::from_iter(
+            (0..self.rng.random_range(0..3)).map(|_| self.generate_aggregate_call(&columns)),
+        );
+        for call in calls.iter_mut().filter(|call| !call.arguments.is_empty()) {
+            call.is_distinct = self.rng.random_bool(0.1);
+        }
+        let keys = keys.into_iter().map(|key| (self.allocator.allocate_id(), key)).collect();
+        input.aggregate(
+            keys,
+            calls.into_iter().map(|call| (self.allocator.allocate_id(), call)).collect(),
+        )
+    }
+
+    fn add_join(&mut self, left: Plan, right: Plan) -> Plan {
+        use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
+        use JoinKind::{Anti, Inner, Left, Mark, Semi, Single};
+        let mut columns = [list_columns(&left), list_columns(&right)];
+        let mut keys = Vec::from_iter(
+            self.choose_item(&[&[1][..], &[1], &[1, 2], &[]]).iter().map(|&index| JoinKey {
+                left: columns[0][index].clone(),
+                right: columns[1][index].clone(),
+                nulls_equal: self.rng.random_bool(0.3),
+            }),
+        );
+        let (mut conjuncts, first) = (Vec::new(), self.rng.random_range(-5..5));
+        if self.rng.random() {
+            let [left, right] = [
+                shift_time(columns[0][0].clone(), first),
+                self.generate_bucket(columns[1][0].clone()),
+            ];
+            keys.push(JoinKey { left, right, nulls_equal: self.rng.random_bool(0.1) });
+        } else {
+            columns.shuffle(&mut self.rng);
+            let last = first + self.rng.random_range(-1..4);
+            for (comparisons, shift) in
+                [([Greater, GreaterOrEqual], first), ([Less, LessOrEqual], last)]
+            {
+                let operands =
+                    vec![columns[0][0].clone(), shift_time(columns[1][0].clone(), shift)];
+                conjuncts.push(Expr::predicate(self.choose_item(&comparisons), operands));
+            }
+        }
+        if self.rng.random_bool(0.4) {
+            conjuncts
+                .push(Expr::predicate(Less, vec![columns[0][3].clone(), columns[1][3].clone()]));
+        }
+        let kinds =
+            [Inner, Inner, Inner, Left, Semi, Anti, Single, Mark(self.allocator.allocate_id())];
+        let residual = (!conjuncts.is_empty()).then(|| Expr::join_conjuncts(conjuncts));
+        left.join(self.choose_item(&kinds), right, keys, residual)
+    }
+
+    fn generate_plan(&mut self, allows_joins: bool) -> Plan {
+        let depth = self.rng.random_range(0..3);
+        let input = self.generate_input(depth);
+        match self.rng.random_range(0..3 + u32::from(allows_joins) * 2) {
+            0 | 1 => self.add_window(input),
+            2 => self.add_aggregate(input),
+            _ => {
+                let right = self.generate_input(depth.min(1));
+                self.add_join(input, right)
+            }
+        }
+    }
+}
+
+/// Returns the rows in an order that also tells representations apart.
+fn run_plan(plan: &Plan, context: &LocalContext) -> Result<Vec<Vec<u8>>, SqlState> {
+    let rows = execute_local(plan, context).map_err(|error| error.state)?.batch.to_rows();
+    let mut rows = Vec::from_iter(rows.iter().map(|row| postcard::to_io(row, Vec::new()).unwrap()));
+    rows.sort_unstable();
+    Ok(rows)
+}
+
+/// Returns whether the plan needs a spill file if and only if it does not use the time order.
+fn check_plan(plan: &Plan, general: &LocalContext, rng: &mut ChaCha8Rng, seed: u64) -> bool {
+    let expected = run_plan(plan, general);
+    let limits = general.resources.limits;
+    let row_count = general.tables[&TableId(0)].count_live_rows() as usize;
+    let spilling = limits.force_spilling(rng.random_range(3..9) + row_count / 100);
+    let mut context = general.clone();
+    for limits in [
+        limits.force_time_order(usize::MAX),
+        spilling.force_time_order(rng.random_range(0..=row_count / 3)),
+    ] {
+        context.resources.limits = limits;
+        context.resources.spill_storage = MemoryStorage::create(usize::MAX);
+        assert!(
+            run_plan(plan, &context) == expected,
+            "seed {seed}: differs with {limits:?}:\n{plan}"
+        );
+    }
+    context.resources.spill_storage = MemoryStorage::create(0);
+    [spilling, spilling.force_time_order(usize::MAX)].map(|limits| {
+        context.resources.limits = limits;
+        let actual = run_plan(plan, &context);
+        assert!(
+            actual == expected || actual == Err(SqlState::DISK_FULL),
+            "seed {seed}: differs:\n{plan}"
+        );
+        actual.is_ok()
+    }) == [false, true]
+}
+
+/// Returns the plans for which [`check_plan`] returned true.
+fn check_seed(seed: u64, row_count: i64, part_length: usize, plan_count: usize) -> Vec<Plan> {
+    let (mut generator, mut context) = (Generator::new(seed), create_context());
+    for table in 0..2 {
+        context.tables.insert(TableId(table), generator.generate_snapshot(row_count, part_length));
+    }
+    let mut plans =
+        Vec::from_iter((0..plan_count).map(|_| generator.generate_plan(row_count < 1000)));
+    plans.retain(|plan| check_plan(plan, &context, &mut generator.rng, seed));
+    assert_eq!(context.resources.memory.get_used_bytes(), 0);
+    plans
+}
+
+#[test]
+fn plans_over_many_small_parts_match_the_general_operators() {
+    let seed_count =
+        std::env::var("CUTWISE_SEED_COUNT").map_or(120, |count| count.parse().unwrap());
+    let plans = Vec::from_iter(
+        (0..seed_count).flat_map(|seed| check_seed(seed, 240, 5 + seed as usize % 40, 8)),
+    );
+    for operator in ["Window", "Aggregate", "Join"] {
+        let count =
+            plans.iter().filter(|plan| plan.describe_operator().starts_with(operator)).count();
+        assert!(
+            count > 50,
+            "the time order spared only {count} plans of a {operator} from spilling"
+        );
+    }
+}
+
+#[test]
+fn plans_over_parts_of_several_blocks_match_the_general_operators() {
+    let count: usize = (0..3).map(|seed| check_seed(seed, 14_000, 9000, 5).len()).sum();
+    assert!(count > 3, "the time order spared only {count} plans from spilling");
+}
