@@ -9,11 +9,11 @@ use cutwise_operators::Relation;
 use cutwise_runtime::{Stopwatch, sleep_excluding_pauses};
 use cutwise_segment::TableSnapshot;
 use cutwise_topology::Tree;
-use cutwise_transport::LinkState;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::liveness::wait_for_lost_host;
 use crate::mesh_view::ReplicaHosts;
 use crate::outbox::TICK_SECONDS;
 use crate::pins::PinReport;
@@ -33,8 +33,8 @@ pub type SnapshotOverlay =
 
 pub struct Job<'a> {
     pub catalog: &'a CatalogSnapshot,
-    /// Every tree that the program uses, the control tree first.
-    pub trees: Vec<&'a Tree>,
+    /// Its members are the ranks of the job.
+    pub control_tree: &'a Tree,
     pub hosts: ReplicaHosts,
     pub homes: NodeSet,
     /// Each table to pin, with the row count above which the program is not worth running.
@@ -92,7 +92,7 @@ pub(crate) async fn run_job(
     pins_first: bool,
 ) -> JobResult<JobOutput> {
     let header = job.build_header(node.store.get_max_lease())?;
-    let ranks = job.trees[0].list_members();
+    let ranks = job.control_tree.list_members();
     if !job.homes.is_subset(&ranks) {
         // A host became unreachable between its choice and the planning.
         return Err(Failure::DISCONNECTED);
@@ -102,8 +102,12 @@ pub(crate) async fn run_job(
     let mut unsent_program = Some((program_sender, payload));
     let (events, mut root_events) = mpsc::unbounded_channel();
     let mut reported_failure = node.registry.coordinate_job(id);
-    let mut link_states = node.mesh.watch_link_state();
-    link_states.mark_changed();
+    let hosts = ranks.iter().map(|rank| header.get_host(rank)).collect();
+    let choose_link_state = |age| match age < MAX_DISCARDED_TIME {
+        true => node.choose_link_state(job.catalog),
+        false => node.mesh.get_link_state(),
+    };
+    let mut lost_host = std::pin::pin!(wait_for_lost_host(node, &hosts, choose_link_state));
 
     let (start_time, stopwatch) = (Instant::now(), Stopwatch::start());
     let mut guard = AbortGuard { node, id, has_succeeded: false };
@@ -145,14 +149,9 @@ pub(crate) async fn run_job(
             },
             () = tokio::time::sleep_until(start_time + lease.unwrap_or_default()),
                 if lease.is_some() && !is_pinned => return Err(Fault::LeaseExpired.into()),
-            Ok(()) = link_states.changed() => {
-                let link_state = match start_time.elapsed() < MAX_DISCARDED_TIME {
-                    true => node.choose_link_state(job.catalog),
-                    false => node.mesh.get_link_state(),
-                };
-                if !job.is_connected(&header, &link_state) {
-                    return Err(Failure::DISCONNECTED);
-                }
+            host = &mut lost_host => {
+                tracing::debug!(job = ?id, ?host, "a host is lost");
+                return Err(Failure::DISCONNECTED);
             }
         }
     }
@@ -164,13 +163,12 @@ pub(crate) async fn run_job(
 impl Job<'_> {
     fn build_header(&self, max_lease: Duration) -> JobResult<Header> {
         let topology = &self.catalog.topology;
-        let control_tree = self.trees[0];
         // A single pin is a snapshot by itself.
         let lease = (self.is_fenced && self.homes.len() > 1).then_some(max_lease);
         Ok(Header {
             catalog_version: self.catalog.version,
             topology_version: self.catalog.topology_version,
-            control_tree: control_tree.encode(topology)?.into(),
+            control_tree: self.control_tree.encode(topology)?.into(),
             hosts: self.hosts.clone(),
             homes: self.homes.clone(),
             tables: self.tables.iter().map(|(table, _)| *table).collect(),
@@ -220,18 +218,5 @@ impl Job<'_> {
             }
             _ => Err(Stale::Catalog(version).into()),
         }
-    }
-
-    /// Whether every link of every tree is up, and every replica host reachable.
-    fn is_connected(&self, header: &Header, link_state: &LinkState) -> bool {
-        let is_edge_usable = |child: NodeId, parent: NodeId| {
-            let hosts = [child, parent].map(|rank| header.get_host(rank));
-            hosts.iter().all(|&host| link_state.get_reachable_nodes().contains(host))
-                && (hosts != [child, parent] || link_state.is_link_up(child, parent))
-        };
-        self.trees.iter().all(|tree| {
-            let mut edges = (0..).map(NodeId).zip(&tree.parents);
-            edges.all(|(child, parent)| parent.is_none_or(|parent| is_edge_usable(child, parent)))
-        })
     }
 }

@@ -1,4 +1,4 @@
-//! Passes messages and link events to the ranks on this node.
+//! Passes messages to the ranks on this node, and failures to their coordinators.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use cutwise_collective::Message;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Class, MeshEvent, Service};
-use cutwise_types::NodeId;
+use cutwise_types::{Error, NodeId, SqlState};
 
 use crate::rank::{Origin, start_rank};
 use crate::requests::JobRequest;
@@ -38,12 +38,11 @@ pub(crate) async fn dispatch_messages(node: Arc<JobNode>) {
 }
 
 fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: Envelope) {
-    let Envelope { job, destination, body } = envelope;
-    let job = match (job, class) {
-        (Some(job), _) => job,
-        (None, Class::Query { flow }) => JobId::from_flow(flow),
-        (None, _) => return tracing::warn!(?class, "a message names no job"),
+    let Envelope { destination, body } = envelope;
+    let Class::Reliable { flow, .. } = class else {
+        return tracing::warn!(?class, "a message names no job");
     };
+    let job = JobId::from_flow(flow);
     let deliver_message = |message| {
         let memory = &node.resources.memory;
         if let Err(error) = node.registry.deliver_message(job, destination, message, memory) {
@@ -52,14 +51,19 @@ fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: 
         }
     };
     let send_reply = |body| {
-        let payload = encode_message(&Envelope { job: None, destination, body });
-        let class = Class::Query { flow: job.to_flow() };
-        if node.mesh.send(source, Service::COLLECTIVE, class, payload).is_err() {
-            report_failure(node, job, Failure::DISCONNECTED);
+        let payload = encode_message(&Envelope { destination, body });
+        if let Err(error) = node.mesh.send(source, Service::COLLECTIVE, class, payload) {
+            report_failure(node, job, convert_send_error(error));
         }
     };
     match body {
-        Body::Start { header, logical_time } => {
+        Body::Start { process_id, .. }
+            if process_id != node.mesh.get_link_state().get_process_id(node.id) =>
+        {
+            report_failure(node, job, Failure::DISCONNECTED);
+            node.registry.abort_rank(job, destination, false);
+        }
+        Body::Start { header, logical_time, .. } => {
             start_rank(node, job, destination, header, logical_time, Origin::ParentHost(source))
         }
         Body::Data(message) => deliver_message(message),
@@ -82,26 +86,23 @@ fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: 
     }
 }
 
-/// A failed link reports every flow that it carried lately, so the reports are sent in batches.
+/// A lost relay is reported for every flow that it carried lately, so the reports are sent in batches.
 fn handle_events(node: &Arc<JobNode>, events: impl Iterator<Item = MeshEvent>) {
     let mut lost_jobs: BTreeMap<NodeId, BTreeSet<JobId>> = BTreeMap::new();
-    let mut record_loss =
-        |job: JobId| lost_jobs.entry(job.get_coordinator()).or_default().extend([job]);
     for event in events {
-        match event {
-            MeshEvent::LinkUp { .. } => {}
-            MeshEvent::LinkDown { neighbour } => {
-                for (job, rank) in node.registry.find_ranks_beside(neighbour) {
-                    record_loss(job);
-                    node.registry.abort_rank(job, rank, false);
-                }
-            }
-            MeshEvent::FlowLost { flow } => record_loss(JobId::from_flow(flow)),
+        if let MeshEvent::FlowLost { flow } = event {
+            let job = JobId::from_flow(flow);
+            lost_jobs.entry(job.get_coordinator()).or_default().insert(job);
         }
     }
     for (coordinator, jobs) in lost_jobs {
         send_report(node, coordinator, Vec::from_iter(jobs), Failure::DISCONNECTED);
     }
+}
+
+/// A reliable message is refused as unavailable only while this node shuts down.
+pub(crate) fn convert_send_error(error: Error) -> Failure {
+    if error.state == SqlState::UNAVAILABLE { Failure::DISCONNECTED } else { error.into() }
 }
 
 /// Tells the coordinator of `job` that it cannot finish.

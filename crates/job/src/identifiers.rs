@@ -3,13 +3,12 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cutwise_transport::FIRST_BACKGROUND_FLOW;
+use cutwise_transport::{Class, FIRST_BACKGROUND_FLOW, FLOW_SEQUENCE_BITS};
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-const TIMESTAMP_BITS: u32 = 22;
-const SEQUENCE_BITS: u32 = u64::BITS - TIMESTAMP_BITS - u16::BITS;
+const TIMESTAMP_BITS: u32 = u64::BITS - u16::BITS - FLOW_SEQUENCE_BITS;
 const BACKGROUND_TIMESTAMP: u32 = (FIRST_BACKGROUND_FLOW >> (u64::BITS - TIMESTAMP_BITS)) as u32;
 
 /// A query's position in the order of submission anywhere in the mesh. It affects scheduling only.
@@ -35,12 +34,17 @@ impl JobId {
         u64::from_le_bytes(self.0)
     }
 
+    /// Returns the class of the job's messages.
+    pub(crate) fn get_class(self, is_control: bool) -> Class {
+        Class::Reliable { flow: self.to_flow(), is_control }
+    }
+
     pub fn get_coordinator(self) -> NodeId {
         self.get_priority().coordinator
     }
 
     pub fn get_priority(self) -> Priority {
-        let prefix = self.to_flow() >> SEQUENCE_BITS;
+        let prefix = self.to_flow() >> FLOW_SEQUENCE_BITS;
         Priority { timestamp: (prefix >> u16::BITS) as u32, coordinator: NodeId(prefix as u16) }
     }
 }
@@ -76,9 +80,9 @@ impl JobIdGenerator {
     }
 
     pub fn generate_id(&self, priority: Priority) -> JobId {
-        let sequence = self.sequence.fetch_add(1, Relaxed) % (1 << SEQUENCE_BITS);
+        let sequence = self.sequence.fetch_add(1, Relaxed) % (1 << FLOW_SEQUENCE_BITS);
         let prefix = u64::from(priority.timestamp) << u16::BITS | u64::from(self.coordinator.0);
-        JobId::from_flow(prefix << SEQUENCE_BITS | sequence)
+        JobId::from_flow(prefix << FLOW_SEQUENCE_BITS | sequence)
     }
 }
 

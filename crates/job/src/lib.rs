@@ -1,8 +1,8 @@
 //! Starting, pinning, failing and finishing a job.
 //!
 //! A *job* runs one program on the members of a control tree, over one snapshot. Each member is a
-//! *rank*: a home, whose work runs on a replica while the home is down. Any fault fails the whole
-//! job, and the coordinator starts another on the surviving links.
+//! *rank*: a home, whose work runs on a replica while the home is down. Its messages are reliable, so a
+//! link fault costs only a retransmission. A lost node fails the job, and the coordinator starts another.
 //!
 //! The header travels down the control tree. Each rank pins and fences its fragments on arrival and
 //! starts the program. Pin reports merge up the tree, and the release comes down. A rank stays until

@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use cutwise_collective::{Message, Outbox};
 use cutwise_runtime::encode_message;
 use cutwise_topology::Topology;
-use cutwise_transport::{Class, MIN_DETOUR_BACKLOG_BYTES, Mesh, Service};
-use cutwise_types::{NodeId, SqlState};
+use cutwise_transport::{MIN_DETOUR_BACKLOG_BYTES, Mesh, Service};
+use cutwise_types::NodeId;
 use parking_lot::Mutex;
 
-use crate::dispatch::report_failure;
+use crate::dispatch::{convert_send_error, report_failure};
 use crate::wire::{Body, Envelope, Header};
-use crate::{Failure, JobId, JobNode};
+use crate::{JobId, JobNode};
 
 /// The unit of logical time.
 pub(crate) const TICK_SECONDS: f64 = 1e-4;
@@ -56,16 +56,15 @@ impl MeshOutbox {
     pub fn send_start(&self, child: NodeId, logical_time: u32) {
         let logical_time =
             self.compute_arrival_time(child, logical_time, self.header.control_tree.len(), false);
-        self.send_body(
-            child,
-            Class::Control,
-            Body::Start { header: self.header.clone(), logical_time },
-        );
+        let process_id =
+            self.node.mesh.get_link_state().get_process_id(self.header.get_host(child));
+        let body = Body::Start { header: self.header.clone(), logical_time, process_id };
+        self.send_body(child, true, body);
     }
 
     pub fn send_abort(&self, child: NodeId, may_unfence: bool) {
         self.has_failed.store(true, Relaxed);
-        self.send_body(child, Class::Control, Body::Abort { may_unfence });
+        self.send_body(child, true, Body::Abort { may_unfence });
     }
 
     fn create_data_body(&self, destination: NodeId, mut message: Message) -> Body {
@@ -92,30 +91,19 @@ impl MeshOutbox {
         Body::UnchangedData(message)
     }
 
-    fn send_body(&self, destination: NodeId, class: Class, body: Body) {
-        let is_abort = matches!(body, Body::Abort { .. });
+    fn send_body(&self, destination: NodeId, is_control: bool, body: Body) {
         let send = match &body {
             Body::Data(message) | Body::CacheableData(message) if message.is_multipath => {
                 Mesh::send_multipath
             }
             _ => Mesh::send,
         };
-        let host = self.header.get_host(destination);
-        // A relay reports a lost frame only if it belongs to a flow.
-        let is_relayed = host != self.node.id && !self.node.mesh.is_neighbour_up(host);
-        let class =
-            if is_relayed && !is_abort { Class::Query { flow: self.job.to_flow() } } else { class };
-        let job = (!matches!(class, Class::Query { .. })).then_some(self.job);
-        let payload = encode_message(&Envelope { job, destination, body });
+        let (host, class) = (self.header.get_host(destination), self.job.get_class(is_control));
+        let payload = encode_message(&Envelope { destination, body });
         if let Err(error) = send(&self.node.mesh, host, Service::COLLECTIVE, class, payload)
             && !self.has_failed.swap(true, Relaxed)
         {
-            let has_no_route = error.state == SqlState::UNAVAILABLE;
-            report_failure(
-                &self.node,
-                self.job,
-                if has_no_route { Failure::DISCONNECTED } else { error.into() },
-            );
+            report_failure(&self.node, self.job, convert_send_error(error));
         }
     }
 
@@ -163,12 +151,8 @@ impl MeshOutbox {
 
 impl Outbox for MeshOutbox {
     fn send_message(&self, destination: NodeId, message: Message) {
-        let class =
-            if message.channel.starts_with(PIN_CHANNEL) || message.channel.is_control_channel() {
-                Class::Control
-            } else {
-                Class::Query { flow: self.job.to_flow() }
-            };
+        let is_control =
+            message.channel.starts_with(PIN_CHANNEL) || message.channel.is_control_channel();
         let mut body = self.create_data_body(destination, message);
         if let Body::Data(message) | Body::CacheableData(message) | Body::UnchangedData(message) =
             &mut body
@@ -180,6 +164,6 @@ impl Outbox for MeshOutbox {
                 message.is_multipath,
             );
         }
-        self.send_body(destination, class, body);
+        self.send_body(destination, is_control, body);
     }
 }

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::dispatch::report_failure;
+use crate::liveness::wait_for_lost_host;
 use crate::outbox::{MeshOutbox, PIN_CHANNEL};
 use crate::pins::{CountedFence, PinConfirmation, PinReport};
 use crate::program_cache::NewDictionary;
@@ -29,7 +30,7 @@ use crate::wire::Header;
 use crate::{Failure, Fault, JobId, JobNode, JobResult, SnapshotOverlay, Stale};
 
 const PROGRAM_CHANNEL: usize = 1;
-const COMPLETION_CHANNEL: usize = 2;
+pub(crate) const COMPLETION_CHANNEL: usize = 2;
 
 /// What a program sees of its rank.
 pub struct Rank {
@@ -135,13 +136,13 @@ pub(crate) fn start_rank(
         Origin::Root(root) => (Some(root), None),
         Origin::ParentHost(host) => (None, Some(host)),
     };
-    let Some((mailbox, abort)) = node.registry.start_rank(job, rank, parent_host) else { return };
+    let timeout = Duration::from_secs(header.timeout_seconds.into());
+    let Some((mailbox, abort)) = node.registry.start_rank(job, rank, timeout) else { return };
     let is_own_rank = rank == node.id;
     if is_own_rank {
         node.retries.record_start(job);
     }
     tracing::trace!(?job, ?rank, host = ?node.id, "starting a rank");
-    let timeout = Duration::from_secs(header.timeout_seconds.into());
     let load = node
         .load
         .clone()
@@ -164,10 +165,16 @@ pub(crate) fn start_rank(
             let result = result.unwrap_or_else(|error| Err(error.into()));
             result.map_err(|failure| report_failure(&task.node, job, failure)).is_ok()
         };
+        let parent_hosts = NodeSet::from_iter(parent_host);
+        let get_link_state = |_| task.node.mesh.get_link_state();
         let is_complete = tokio::select! {
             biased;
             () = abort.cancelled() => false,
             outcome = tokio::time::timeout(timeout, run) => outcome.unwrap_or(false),
+            _ = wait_for_lost_host(&task.node, &parent_hosts, get_link_state) => {
+                report_failure(&task.node, job, Failure::DISCONNECTED);
+                false
+            }
         };
         task.node.traces.close_record(&task.record, is_complete);
         let end = RankEnd { is_complete, may_unfence: !task.confirmation.is_awaiting_release() };

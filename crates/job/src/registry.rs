@@ -14,11 +14,14 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::rank::COMPLETION_CHANNEL;
 use crate::wire::Header;
 use crate::{Failure, JobId};
 
-/// How long the end of a rank is recorded.
-const ENDED_RETENTION: Duration = Duration::from_secs(60);
+/// The end of a rank is recorded for this long plus its job's timeout, up to the maximum, so that a late
+/// copy of its header does not run it again.
+const MIN_ENDED_RETENTION: Duration = Duration::from_secs(60);
+const MAX_ENDED_RETENTION: Duration = Duration::from_secs(900);
 /// A probe can overtake a job's messages, so a peer counts as lost only after this many absences.
 const MAX_ABSENCE_COUNT: u32 = 3;
 
@@ -34,7 +37,7 @@ pub(crate) struct Registry {
 #[derive(Default)]
 struct Ranks {
     active: BTreeMap<RankKey, ActiveRank>,
-    /// Late messages for these ranks are dropped.
+    /// Late messages for these ranks are dropped until the given time.
     ended: BTreeMap<RankKey, (RankEnd, Instant)>,
 }
 
@@ -43,7 +46,7 @@ struct ActiveRank {
     creation_time: Instant,
     /// `None` while messages of other ranks have overtaken the header.
     abort: Option<CancellationToken>,
-    parent_host: Option<NodeId>,
+    timeout: Duration,
     /// The unfinished ranks whose loss ends this one: its parent and children, or the coordinator's
     /// until those are known.
     peers: Vec<Peer>,
@@ -90,7 +93,7 @@ impl Ranks {
             mailbox: Arc::default(),
             creation_time: Instant::now(),
             abort: None,
-            parent_host: None,
+            timeout: Duration::ZERO,
             peers: vec![Peer {
                 rank: coordinator,
                 host: coordinator,
@@ -109,7 +112,12 @@ impl Registry {
         message: Message,
         memory: &MemoryBudget,
     ) -> Result<()> {
-        let mailbox = self.ranks.lock().open_rank(job, rank).map(|entry| entry.mailbox.clone());
+        let mailbox = self.ranks.lock().open_rank(job, rank).map(|entry| {
+            if message.channel.starts_with(COMPLETION_CHANNEL) {
+                entry.peers.retain(|peer| !(peer.is_child && peer.rank == message.source));
+            }
+            entry.mailbox.clone()
+        });
         mailbox.map_or(Ok(()), |mailbox| mailbox.deliver_message(message, memory))
     }
 
@@ -118,11 +126,11 @@ impl Registry {
         &self,
         job: JobId,
         rank: NodeId,
-        parent_host: Option<NodeId>,
+        timeout: Duration,
     ) -> Option<(Arc<Mailbox>, CancellationToken)> {
         let mut ranks = self.ranks.lock();
         let entry = ranks.open_rank(job, rank).filter(|entry| entry.abort.is_none())?;
-        entry.parent_host = parent_host;
+        entry.timeout = timeout;
         Some((entry.mailbox.clone(), entry.abort.insert(CancellationToken::new()).clone()))
     }
 
@@ -145,22 +153,17 @@ impl Registry {
     /// Returns whether this or an earlier call had `may_unfence`.
     pub fn end_rank(&self, job: JobId, rank: NodeId, end: RankEnd) -> bool {
         let mut ranks = self.ranks.lock();
-        if let Some(abort) = ranks.active.remove(&(job, rank)).and_then(|entry| entry.abort) {
+        let mut retention = MIN_ENDED_RETENTION;
+        if let Some(ActiveRank { abort: Some(abort), timeout, .. }) =
+            ranks.active.remove(&(job, rank))
+        {
             abort.cancel();
+            retention = MAX_ENDED_RETENTION.min(retention + timeout);
         }
-        let (recorded, _) = ranks.ended.entry((job, rank)).or_insert((end, Instant::now()));
+        let (recorded, _) =
+            ranks.ended.entry((job, rank)).or_insert((end, Instant::now() + retention));
         recorded.may_unfence |= end.may_unfence;
         recorded.may_unfence
-    }
-
-    /// Returns the running ranks that have their parent or a child on `host`.
-    pub fn find_ranks_beside(&self, host: NodeId) -> Vec<RankKey> {
-        let is_beside = |entry: &ActiveRank| {
-            entry.parent_host == Some(host)
-                || (entry.abort.is_some() && entry.peers.iter().any(|peer| peer.host == host))
-        };
-        let ranks = self.ranks.lock();
-        ranks.active.iter().filter(|(_, entry)| is_beside(entry)).map(|(key, _)| *key).collect()
     }
 
     /// Returns, by the peer's host, the dependencies of the ranks that are at least `min_age` old.
@@ -191,27 +194,22 @@ impl Registry {
         let Dependency { job, rank, peer } = dependency;
         let mut ranks = self.ranks.lock();
         let Some(entry) = ranks.active.get_mut(&(job, rank)) else { return false };
-        let Some(index) = entry.peers.iter().position(|other| other.rank == peer) else {
+        let Some(peer) = entry.peers.iter_mut().find(|other| other.rank == peer) else {
             return false;
         };
         match state {
-            RankState::Running => false,
-            RankState::Aborted => true,
-            // A child's completion cannot be lost unnoticed, but the parent's release can.
-            RankState::Complete if entry.peers[index].is_child => {
-                entry.peers.remove(index);
-                false
-            }
-            RankState::Complete | RankState::Unknown => {
-                entry.peers[index].absence_count += 1;
-                entry.peers[index].absence_count >= MAX_ABSENCE_COUNT
-            }
+            RankState::Aborted => return true,
+            RankState::Running => peer.absence_count = 0,
+            // A child's completion is on its way, but the release of a parent may have been lost.
+            RankState::Complete if peer.is_child => peer.absence_count = 0,
+            RankState::Complete | RankState::Unknown => peer.absence_count += 1,
         }
+        peer.absence_count >= MAX_ABSENCE_COUNT
     }
 
     pub fn remove_expired_entries(&self) {
         let now = Instant::now();
-        self.ranks.lock().ended.retain(|_, (_, end_time)| now - *end_time < ENDED_RETENTION);
+        self.ranks.lock().ended.retain(|_, (_, expiry_time)| now < *expiry_time);
         self.coordinated_jobs.lock().retain(|_, sender| !sender.is_closed());
     }
 

@@ -9,9 +9,12 @@ use tokio::time::Instant;
 use crate::coordinator::run_job;
 use crate::retry::{FailedAttempt, RetryState, decide_retry};
 use crate::{
-    Failure, Feedback, Job, JobId, JobNode, JobOutput, JobResult, Priority, ReplicaHosts,
-    RetryLimits, Stale,
+    CostClass, Failure, Feedback, Job, JobId, JobNode, JobOutput, JobResult, Priority,
+    ReplicaHosts, RetryLimits, Stale,
 };
+
+/// A job of this cost hardly delays the others, so it does not wait behind them for a retry slot.
+const MAX_UNQUEUED_SECONDS: f64 = 0.1;
 
 pub struct Retrier<F = ()> {
     feedback: F,
@@ -24,6 +27,8 @@ pub struct Retrier<F = ()> {
     link_state_version: u64,
     has_started_job: bool,
     latest_job: Option<JobId>,
+    /// That of the latest job.
+    cost: CostClass,
 }
 
 impl<F: Feedback> Retrier<F> {
@@ -40,11 +45,17 @@ impl<F: Feedback> Retrier<F> {
             link_state_version,
             has_started_job,
             latest_job: None,
+            cost: CostClass::default(),
         }
     }
 
     pub fn get_feedback(&self) -> &F {
         &self.feedback
+    }
+
+    /// Returns how many jobs a fault has ended.
+    pub fn count_aborted_jobs(&self) -> usize {
+        self.state.abort_count
     }
 
     /// Starts an attempt. Returns the hosts of those `homes` that must be read from a replica, and
@@ -65,7 +76,7 @@ impl<F: Feedback> Retrier<F> {
         &mut self,
         job: Job<'a>,
     ) -> impl Future<Output = JobResult<JobOutput>> + use<'a, F> {
-        self.has_started_job = true;
+        (self.has_started_job, self.cost) = (true, job.cost);
         let id = *self.latest_job.insert(self.node.job_ids.generate_id(self.priority));
         let (node, pins_first) = (self.node.clone(), self.state.has_lease_expired);
         async move { run_job(&node, job, id, pins_first).await }
@@ -99,7 +110,7 @@ impl<F: Feedback> Retrier<F> {
             if !retry.delay.is_zero() {
                 tokio::time::sleep(retry.delay).await;
             }
-            if retry.is_queued {
+            if retry.is_queued && self.cost > CostClass::from_seconds(MAX_UNQUEUED_SECONDS) {
                 node.retries.wait_for_slot(self.priority).await;
             }
             match retry.refresh {

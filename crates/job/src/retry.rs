@@ -42,7 +42,7 @@ pub(crate) struct RetryState {
     pub has_lease_expired: bool,
     failure_count: usize,
     /// The jobs that a fault has ended.
-    abort_count: usize,
+    pub abort_count: usize,
     corruption_count: usize,
     backoff: Duration,
     /// When the current sequence of attempts that found an unavailable fragment began.

@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_collective::Message;
+use cutwise_transport::ProcessId;
 use cutwise_types::{NodeId, NodeSet, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::CostClass;
 use crate::mesh_view::ReplicaHosts;
-use crate::{CostClass, JobId};
 
+/// Travels in the flow of its job, and may arrive more than once.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
-    /// `None` if the message belongs to the flow of the job.
-    pub job: Option<JobId>,
     pub destination: NodeId,
     pub body: Body,
 }
@@ -23,6 +23,9 @@ pub(crate) enum Body {
     Start {
         header: Header,
         logical_time: u32,
+        /// Only this process may run the rank. A copy of the message can reach a later one, and two
+        /// runs of a rank must never mix.
+        process_id: ProcessId,
     },
     Data(Message),
     /// `may_unfence` if every rank has pinned, or the coordinator can no longer accept the pins.

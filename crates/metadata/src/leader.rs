@@ -330,7 +330,7 @@ async fn run_refresh_job(
     let program = RefreshProgram { metadata_key: metadata_key.clone(), version, method };
     let job = Job {
         catalog: &catalog,
-        trees: trees.iter().collect(),
+        control_tree: &trees[0],
         hosts,
         homes: homes.difference(&unavailable_homes),
         tables: tables.iter().map(|&table| (table, u64::MAX)).collect(),

@@ -191,6 +191,12 @@ impl<'a> QueryRun<'a> {
             result = attempts => return result,
             () = cutwise_runtime::sleep_excluding_pauses(time_limit) => {}
         }
+        if let count @ 2.. = self.retrier.count_aborted_jobs() {
+            let message = format!(
+                "the query did not finish within {time_limit:?}, because faults ended {count} of its attempts"
+            );
+            return Err(Error::new(SqlState::UNAVAILABLE, message));
+        }
         let message =
             format!("the query did not finish within {time_limit:?}; see cutwise.max_query_time");
         Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
@@ -356,16 +362,14 @@ impl<'a> QueryRun<'a> {
         'a: 'b,
     {
         let (plan, feedback) = (&attempt.planned.plan, self.retrier.get_feedback());
-        let mut trees: Vec<&Tree> =
-            plan.routes.iter().flat_map(|route| &route.trees).map(|(tree, _)| tree).collect();
+        let control_tree = &plan.routes[0].trees[0].0;
         let central_tree = needs_central_tree(&plan.root)
             .then(|| {
                 attempt
                     .view
-                    .find_central_tree(&trees[0].list_members(), self.metadata.find_leader())
+                    .find_central_tree(&control_tree.list_members(), self.metadata.find_leader())
             })
             .flatten();
-        trees.extend(central_tree);
         let encode_tree = |tree: &Tree| Ok(tree.encode(&attempt.catalog.topology)?.into());
         let encode_route = |route: &Route| {
             route.trees.iter().map(|(tree, weight)| Ok((encode_tree(tree)?, *weight))).collect()
@@ -401,7 +405,7 @@ impl<'a> QueryRun<'a> {
         };
         Ok(Job {
             catalog: &attempt.catalog,
-            trees,
+            control_tree,
             hosts: attempt.hosts.clone(),
             homes: self.homes.clone(),
             tables: self

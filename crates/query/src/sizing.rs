@@ -98,7 +98,7 @@ impl QueryRun<'_> {
             let tree = tree.ok_or(Failure::DISCONNECTED)?;
             let job = Job {
                 catalog: &catalog,
-                trees: vec![&tree],
+                control_tree: &tree,
                 hosts,
                 homes,
                 tables,

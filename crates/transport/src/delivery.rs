@@ -19,11 +19,11 @@ pub enum MeshEvent {
     LinkUp {
         neighbour: NodeId,
     },
-    /// Frames to and from `neighbour` may be lost. A reset is `LinkDown` followed by `LinkUp`.
+    /// Unreliable frames to and from `neighbour` may be lost. A reset is `LinkDown` followed by `LinkUp`.
     LinkDown {
         neighbour: NodeId,
     },
-    /// This node, as a source, relay or destination, dropped or may have lost frames of `flow`.
+    /// This node dropped reliable frames of `flow`, or passed some to a relay that is now lost.
     /// The flow may have finished already.
     FlowLost {
         flow: u64,
@@ -126,7 +126,7 @@ impl Delivery {
     }
 
     pub fn report_loss(&mut self, class: Class) {
-        if let Class::Query { flow } = class {
+        if let Some(flow) = class.get_reliable_flow() {
             self.emit_event(MeshEvent::FlowLost { flow });
         }
     }

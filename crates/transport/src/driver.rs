@@ -50,9 +50,13 @@ impl Session {
             let mut input = ReadBuf::new(buffer);
             ready!(Pin::new(&mut self.stream).poll_read(context, &mut input))?;
             let link = router.links.get_mut(&neighbour).filter(|_| !input.filled().is_empty());
-            let now = Instant::now();
-            link.ok_or(io::ErrorKind::UnexpectedEof)?.record_input(input.filled().len(), now);
-            for frame in self.decoder.decode_chunk(input.filled()).map_err(io::Error::other)? {
+            let (link, now) = (link.ok_or(io::ErrorKind::UnexpectedEof)?, Instant::now());
+            link.record_input(input.filled().len(), now);
+            let frames = self.decoder.decode_chunk(input.filled()).map_err(io::Error::other)?;
+            if let count @ 1.. = self.decoder.take_acknowledged_count() {
+                link.handle_acknowledgement(count);
+            }
+            for frame in frames {
                 router.handle_frame(neighbour, frame, now).map_err(io::Error::other)?;
             }
         }
@@ -148,7 +152,7 @@ impl Driver {
         let is_due =
             deadline.is_some_and(|time| self.timer.poll_deadline(context, time).is_ready());
         self.update_dialers(router);
-        if is_due {
+        if router.bypass_blocked_links(Instant::now()) || is_due {
             context.waker().wake_by_ref();
         }
         Poll::Pending
@@ -195,7 +199,10 @@ impl Driver {
         let mut deadline = router.get_flood_deadline();
         for (&neighbour, (session, _)) in &mut self.sessions {
             let Some(link) = router.links.get_mut(&neighbour) else { continue };
-            match session.poll_output(context, link, now) {
+            let output = session.poll_output(context, link, now);
+            let reading_time = link.poll_stall_detector(&*session.stream, now);
+            deadline = deadline.into_iter().chain(reading_time).min();
+            match output {
                 Poll::Ready(Ok(())) => {
                     deadline = deadline.into_iter().chain(link.get_deadline(now)).min()
                 }

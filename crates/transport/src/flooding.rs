@@ -151,7 +151,8 @@ impl LinkStateDatabase {
             || !status.down_neighbours.is_subset(&previous.down_neighbours)
         {
             Urgency::Immediate
-        } else if status.is_unreadable == previous.is_unreadable
+        } else if status.process_id == previous.process_id
+            && status.is_unreadable == previous.is_unreadable
             && status.down_neighbours == previous.down_neighbours
             && status.silent_neighbours == previous.silent_neighbours
         {

@@ -1,12 +1,13 @@
 //! The wire format of frames.
 //!
-//! A frame is a two-byte little-endian length, a postcard-encoded header and a payload. The header
-//! of a whole message to a neighbour takes seven bytes with the length. A flow identifier is sent only when it
-//! differs from that of the previous query frame of the session.
+//! A frame is a two-byte little-endian length, a tag byte, the optional fields that the tag announces, its
+//! [`Part`] and a payload. The header of a whole message to a neighbour takes six bytes with the length.
+//! A flow identifier is sent only when it differs from the previous one of the session.
 
 use bytes::Bytes;
 pub use cutwise_topology::MAX_FRAME_PAYLOAD_BYTES;
 use cutwise_types::{Error, NodeId, Result};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::path_monitor::Feedback;
@@ -15,7 +16,10 @@ use crate::{Class, Service};
 
 const MAX_HEADER_BYTES: usize = 64;
 const LENGTH_BYTES: usize = 2;
-const FLOW_SEQUENCE_BITS: u32 = 48;
+/// The tag has the class in its low bits, and then one bit for each optional field.
+const HAS_FLOW: u8 = 1 << 3;
+const HAS_ROUTE: u8 = 1 << 4;
+const HAS_ACKNOWLEDGEMENT: u8 = 1 << 5;
 
 /// The addresses of a frame that is forwarded hop by hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,17 +89,6 @@ impl Frame {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-enum WireClass {
-    Control,
-    Write,
-    Background,
-    PreviousFlow,
-    Flow { coordinator: u16, sequence: u64 },
-}
-
-type WireHeader = (Option<RouteHeader>, WireClass, Part);
-
 /// Encodes the frames of one direction of one session.
 #[derive(Default)]
 pub(crate) struct FrameEncoder {
@@ -103,33 +96,51 @@ pub(crate) struct FrameEncoder {
 }
 
 impl FrameEncoder {
-    pub fn encode_frame(&mut self, frame: &Frame) -> Vec<u8> {
-        let header: WireHeader = (frame.route, self.compress_class(frame.class), frame.part);
-        let mut buffer = [0; MAX_HEADER_BYTES];
-        let header = postcard::to_slice(&header, &mut buffer).expect("a header fits its buffer");
-        let length = (header.len() + frame.payload.len()) as u16;
-        [&length.to_le_bytes()[..], header, &frame.payload].concat()
+    /// The frame also acknowledges `acknowledged_count` reliable frames of the other direction.
+    pub fn encode_frame(&mut self, frame: &Frame, acknowledged_count: u32) -> Vec<u8> {
+        let (class_code, flow) = match frame.class {
+            Class::Control => (0, None),
+            Class::Write => (1, None),
+            Class::Background => (2, None),
+            Class::Query { flow } => (3, Some(flow)),
+            Class::Reliable { flow, is_control } => (4 + u8::from(is_control), Some(flow)),
+        };
+        let flow = flow.filter(|&flow| std::mem::replace(&mut self.previous_flow, flow) != flow);
+        let mut bytes = Vec::with_capacity(LENGTH_BYTES + MAX_HEADER_BYTES + frame.payload.len());
+        bytes.extend([0, 0, class_code]);
+        append_field(&mut bytes, HAS_FLOW, flow.map(u64::to_le_bytes));
+        append_field(&mut bytes, HAS_ROUTE, frame.route);
+        let acknowledgement = (acknowledged_count > 0).then_some(acknowledged_count);
+        append_field(&mut bytes, HAS_ACKNOWLEDGEMENT, acknowledgement);
+        append_field(&mut bytes, 0, Some(frame.part));
+        bytes.extend_from_slice(&frame.payload);
+        let length = (bytes.len() - LENGTH_BYTES) as u16;
+        bytes[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+        bytes
     }
+}
 
-    fn compress_class(&mut self, class: Class) -> WireClass {
-        match class {
-            Class::Control => WireClass::Control,
-            Class::Write => WireClass::Write,
-            Class::Background => WireClass::Background,
-            Class::Query { flow } if flow == self.previous_flow => WireClass::PreviousFlow,
-            Class::Query { flow } => {
-                self.previous_flow = flow;
-                let sequence = flow & ((1 << FLOW_SEQUENCE_BITS) - 1);
-                WireClass::Flow { coordinator: (flow >> FLOW_SEQUENCE_BITS) as u16, sequence }
-            }
-        }
+/// Appends `value`, if there is one, to a frame, and sets `flag` in the frame's tag.
+fn append_field(bytes: &mut Vec<u8>, flag: u8, value: Option<impl Serialize>) {
+    if let Some(value) = value {
+        bytes[LENGTH_BYTES] |= flag;
+        let mut buffer = [0; MAX_HEADER_BYTES];
+        bytes.extend_from_slice(postcard::to_slice(&value, &mut buffer).expect("a field fits"));
     }
+}
+
+fn take_field<T: DeserializeOwned>(body: &mut &[u8]) -> Result<T> {
+    let (value, rest) = postcard::take_from_bytes(body)
+        .map_err(|error| Error::corrupted(format!("invalid frame header: {error}")))?;
+    *body = rest;
+    Ok(value)
 }
 
 /// Decodes the frames of one direction of one session from chunks of any size.
 #[derive(Default)]
 pub(crate) struct FrameDecoder {
     previous_flow: u64,
+    acknowledged_count: usize,
     /// The bytes of an incomplete frame.
     remainder: Vec<u8>,
 }
@@ -156,22 +167,32 @@ impl FrameDecoder {
         Ok(frames)
     }
 
-    fn decode_body(&mut self, body: &[u8]) -> Result<Frame> {
-        let ((route, class, part), payload) = postcard::take_from_bytes::<WireHeader>(body)
-            .map_err(|error| Error::corrupted(format!("invalid frame header: {error}")))?;
+    /// Returns how many reliable frames the frames since the last call have acknowledged.
+    pub fn take_acknowledged_count(&mut self) -> usize {
+        std::mem::take(&mut self.acknowledged_count)
+    }
+
+    fn decode_body(&mut self, mut payload: &[u8]) -> Result<Frame> {
+        let tag: u8 = take_field(&mut payload)?;
+        if tag & HAS_FLOW != 0 {
+            self.previous_flow = u64::from_le_bytes(take_field(&mut payload)?);
+        }
+        let route = (tag & HAS_ROUTE != 0).then(|| take_field(&mut payload)).transpose()?;
+        if tag & HAS_ACKNOWLEDGEMENT != 0 {
+            self.acknowledged_count += take_field::<u32>(&mut payload)? as usize;
+        }
+        let part = take_field(&mut payload)?;
         if payload.len() > MAX_FRAME_PAYLOAD_BYTES {
             let length = payload.len();
             return Err(Error::corrupted(format!("payload length {length} exceeds the limit")));
         }
-        let class = match class {
-            WireClass::Control => Class::Control,
-            WireClass::Write => Class::Write,
-            WireClass::Background => Class::Background,
-            WireClass::PreviousFlow => Class::Query { flow: self.previous_flow },
-            WireClass::Flow { coordinator, sequence } => {
-                self.previous_flow = u64::from(coordinator) << FLOW_SEQUENCE_BITS | sequence;
-                Class::Query { flow: self.previous_flow }
-            }
+        let class = match tag & !(HAS_FLOW | HAS_ROUTE | HAS_ACKNOWLEDGEMENT) {
+            0 => Class::Control,
+            1 => Class::Write,
+            2 => Class::Background,
+            3 => Class::Query { flow: self.previous_flow },
+            code @ (4 | 5) => Class::Reliable { flow: self.previous_flow, is_control: code == 5 },
+            _ => return Err(Error::corrupted(format!("invalid frame tag {tag:#x}"))),
         };
         Ok(Frame { route, class, part, payload: Bytes::copy_from_slice(payload) })
     }
@@ -191,7 +212,13 @@ pub(crate) mod tests {
         let detour = SourceRoute([0, u128::MAX][random.random_range(0..2)]);
         let route = RouteHeader { source, destination, hop_limit, detour };
         let flow = [0, 7, random.random(), u64::MAX][random.random_range(0..4)];
-        let classes = [Class::Control, Class::Write, Class::Background, Class::Query { flow }];
+        let classes = [
+            Class::Control,
+            Class::Write,
+            Class::Background,
+            Class::Query { flow },
+            Class::Reliable { flow, is_control: random.random() },
+        ];
         let (service, call_id) = (Service(random.random()), random.random());
         let envelope = [
             Envelope::Message(service),
@@ -211,7 +238,7 @@ pub(crate) mod tests {
         let length = [0, 9, 40, MAX_FRAME_PAYLOAD_BYTES][random.random_range(0..4)];
         Frame {
             route: random.random_bool(0.5).then_some(route),
-            class: classes[random.random_range(0..4)],
+            class: classes[random.random_range(0..5)],
             part: parts[random.random_range(0..3)],
             payload: (0..length).map(|_| random.random_range(0..3u8)).collect(),
         }
@@ -220,7 +247,10 @@ pub(crate) mod tests {
     fn generate_stream(random: &mut ChaCha8Rng) -> (Vec<Frame>, Vec<u8>) {
         let frames: Vec<Frame> = (0..8).map(|_| generate_frame(random)).collect();
         let mut encoder = FrameEncoder::default();
-        let stream = frames.iter().flat_map(|frame| encoder.encode_frame(frame)).collect();
+        let stream = (0..)
+            .zip(&frames)
+            .flat_map(|(index, frame)| encoder.encode_frame(frame, index << 28))
+            .collect();
         (frames, stream)
     }
 
@@ -234,6 +264,7 @@ pub(crate) mod tests {
             let decoded: Vec<Frame> =
                 chunks.flat_map(|chunk| decoder.decode_chunk(chunk).unwrap()).collect();
             assert_eq!(decoded, expected, "seed {seed}");
+            assert_eq!(decoder.take_acknowledged_count(), 28 << 28);
         }
     }
 
@@ -256,12 +287,12 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn a_repeated_flow_to_a_neighbour_costs_seven_header_bytes() {
+    fn a_repeated_flow_to_a_neighbour_costs_six_header_bytes() {
         let part = Part::Whole(Envelope::Message(Service::COLLECTIVE));
         let class = Class::Query { flow: u64::MAX };
         let frame = Frame { route: None, class, part, payload: Bytes::new() };
         let mut encoder = FrameEncoder::default();
-        encoder.encode_frame(&frame);
-        assert_eq!(encoder.encode_frame(&frame).len(), 7);
+        encoder.encode_frame(&frame, 0);
+        assert_eq!(encoder.encode_frame(&frame, 0).len(), 6);
     }
 }

@@ -1,8 +1,8 @@
 //! Authenticated, shaped links and hop-by-hop forwarding.
 //!
 //! A node connects to its topology neighbours only. [`Mesh`] cuts messages into frames, schedules
-//! them by [`Class`] at each link's rate and forwards them on shortest live paths. Delivery is at
-//! most once and nothing is retransmitted; [`MeshEvent`] reports every possible loss.
+//! them by [`Class`] at each link's rate and forwards them on shortest live paths. A message of
+//! [`Class::Reliable`] survives the loss of any links; all others are delivered at most once.
 
 mod acknowledgements;
 mod calls;
@@ -27,12 +27,14 @@ mod process_registry;
 mod rate_estimator;
 mod readiness;
 mod reassembly;
+mod retransmission;
 mod router;
 mod scheduler;
 mod send_window;
 mod shaper;
 mod socket;
 mod source_route;
+mod stall_detector;
 mod tcp;
 mod timer;
 mod topology_probe;
@@ -45,12 +47,13 @@ pub use frame::MAX_FRAME_PAYLOAD_BYTES;
 pub use handshake::PROTOCOL_VERSION;
 pub use identity::{ClusterId, ClusterIdentity};
 pub use link::LinkStatistics;
-pub use link_state::LinkState;
+pub use link_state::{LinkState, ProcessId};
 #[cfg(feature = "testing")]
 pub use memory::MemoryNetwork;
 pub use mesh::{Mesh, MeshConfig};
 pub use message::{
-    Class, FIRST_BACKGROUND_FLOW, MAX_MESSAGE_BYTES, Message, ReplyAddress, Service,
+    Class, FIRST_BACKGROUND_FLOW, FLOW_SEQUENCE_BITS, MAX_MESSAGE_BYTES, Message, ReplyAddress,
+    Service,
 };
 pub use process_registry::{IncarnationId, IncarnationSource};
 pub use router::MIN_DETOUR_BACKLOG_BYTES;

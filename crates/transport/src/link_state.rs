@@ -14,9 +14,14 @@ use crate::rate_estimator::FULL_RATE_PERCENT;
 /// The load level of a saturated link.
 pub(crate) const MAX_LOAD_LEVEL: u8 = 4;
 
-/// What a node says about itself. It lists only exceptions, so a healthy node's takes five bytes.
+/// Differs between the runs of one node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProcessId(pub(crate) [u8; 4]);
+
+/// What a node says about itself. It lists only exceptions, so a healthy node's takes nine bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct NodeStatus {
+    pub process_id: ProcessId,
     pub is_unreadable: bool,
     pub down_neighbours: NodeSet,
     /// The neighbours whose heartbeat is overdue, although their link is still up.
@@ -36,6 +41,8 @@ pub struct LinkState {
     hops: Arc<Hops>,
     /// The nodes whose status is known. The links of other nodes count as down.
     known_nodes: NodeSet,
+    /// Indexed by node.
+    process_ids: Arc<Vec<ProcessId>>,
     unreadable_nodes: NodeSet,
     down_neighbours: Arc<BTreeMap<NodeId, NodeSet>>,
     load_levels: Arc<BTreeMap<NodeId, Vec<(NodeId, u8)>>>,
@@ -65,6 +72,7 @@ impl LinkState {
             hops: list_hops(&topology),
             topology,
             known_nodes: NodeSet::new(),
+            process_ids: Arc::default(),
             unreadable_nodes: NodeSet::new(),
             down_neighbours: Arc::default(),
             load_levels: Arc::default(),
@@ -91,9 +99,27 @@ impl LinkState {
         self.is_reported_up(first, second) && self.topology.find_link(first, second).is_some()
     }
 
+    /// Whether one end advertises that it hears nothing from the other.
+    pub(crate) fn is_link_silent(&self, first: NodeId, second: NodeId) -> bool {
+        let is_reported = |node, neighbour| {
+            self.silent_neighbours.get(&node).is_some_and(|nodes| nodes.contains(neighbour))
+        };
+        is_reported(first, second) || is_reported(second, first)
+    }
+
+    /// Names the latest known run of `node`.
+    pub fn get_process_id(&self, node: NodeId) -> ProcessId {
+        self.process_ids.get(node.index()).copied().unwrap_or_default()
+    }
+
     /// The nodes connected to this node by live links, itself included.
     pub fn get_reachable_nodes(&self) -> &NodeSet {
         &self.get_paths().reachable_nodes
+    }
+
+    /// Computes no paths if `node` is a live neighbour.
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.is_link_up(self.node, node) || self.get_reachable_nodes().contains(node)
     }
 
     /// The nodes whose own fragments are not readable yet.
@@ -193,6 +219,7 @@ impl LinkState {
 
     pub(crate) fn get_status(&self, node: NodeId) -> NodeStatus {
         NodeStatus {
+            process_id: self.get_process_id(node),
             is_unreadable: self.unreadable_nodes.contains(node),
             down_neighbours: self.down_neighbours.get(&node).cloned().unwrap_or_default(),
             silent_neighbours: self.silent_neighbours.get(&node).cloned().unwrap_or_default(),
@@ -209,6 +236,12 @@ impl LinkState {
             set_unless_default(&mut self.down_neighbours, node, &status.down_neighbours);
             self.discard_paths();
         }
+        if status.process_id != previous.process_id {
+            let process_ids = Arc::make_mut(&mut self.process_ids);
+            process_ids.resize(process_ids.len().max(node.index() + 1), ProcessId::default());
+            process_ids[node.index()] = status.process_id;
+            self.version += 1;
+        }
         self.version += u64::from(match status.is_unreadable {
             true => self.unreadable_nodes.insert(node),
             false => self.unreadable_nodes.remove(node),
@@ -221,6 +254,7 @@ impl LinkState {
         }
         if status.silent_neighbours != previous.silent_neighbours {
             set_unless_default(&mut self.silent_neighbours, node, &status.silent_neighbours);
+            self.discard_paths();
         }
         self.update_suspected_nodes();
         (!is_new).then_some(previous)
@@ -258,15 +292,16 @@ impl LinkState {
         (self.paths, self.bypass) = Default::default();
     }
 
-    /// Yields each live link of `node`: the index and the name of its neighbour, and the nanoseconds of
+    /// Yields each link of `node` that is up and not silent: the index and the name of its neighbour, and the nanoseconds of
     /// a full frame.
     pub(crate) fn iterate_live_hops(
         &self,
         node: NodeId,
     ) -> impl Iterator<Item = (usize, NodeId, u64)> {
         let hops = self.hops[node.index()].iter().enumerate();
-        hops.map(|(port, &(neighbour, hop_time))| (port, neighbour, hop_time))
-            .filter(move |hop| self.is_reported_up(node, hop.1))
+        hops.map(|(port, &(neighbour, hop_time))| (port, neighbour, hop_time)).filter(move |hop| {
+            self.is_reported_up(node, hop.1) && !self.is_link_silent(node, hop.1)
+        })
     }
 
     fn is_reported_up(&self, first: NodeId, second: NodeId) -> bool {

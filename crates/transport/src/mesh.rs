@@ -71,8 +71,8 @@ pub(crate) struct Shared {
     next_call_id: AtomicU64,
 }
 
-/// Sends messages to any node. A message is delivered at most once. Messages of one class and flow
-/// to a neighbour arrive in order while the link's session lasts.
+/// Sends messages to any node. Unless it is [`Class::Reliable`], a message is delivered at most once, and
+/// those of one class and flow to a neighbour arrive in order while the link's session lasts.
 #[derive(Clone)]
 pub struct Mesh {
     pub(crate) shared: Arc<Shared>,
@@ -138,7 +138,7 @@ impl Mesh {
         });
     }
 
-    /// Queues a message. Fails with 57P03 without a live path, with 53000 or 53200 if the first
+    /// Queues a message. Fails with 57P03 if it is unreliable and has no live path, with 53000 or 53200 if the first
     /// link's queue or the memory budget is full, and with 54000 above
     /// [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES).
     pub fn send(

@@ -28,8 +28,12 @@ impl Service {
 }
 
 /// A query flow from this number on is scheduled as if it had already sent 2 MiB. Unlike a message of
-/// [`Class::Background`], it can be cancelled, and its losses are reported.
+/// [`Class::Background`], it can be cancelled.
 pub const FIRST_BACKGROUND_FLOW: u64 = u64::MAX << 42;
+
+/// Flows that differ only in this many low bits are attempts of one query. An attempt is scheduled as
+/// if it had sent the bytes of the cancelled ones, so that repeated failures starve no other query.
+pub const FLOW_SEQUENCE_BITS: u32 = 26;
 
 /// The scheduling class of a message, in descending priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,11 +45,35 @@ pub enum Class {
     Query {
         flow: u64,
     },
+    /// Is scheduled as `Query`, or right after `Control` if it `is_control`. It arrives at least once,
+    /// in any order, unless its flow is cancelled, its destination's process ends, or some node emits
+    /// [`MeshEvent::FlowLost`](crate::MeshEvent::FlowLost). Cancellation spares control messages.
+    /// One flow must not have messages of both this class and `Query`.
+    Reliable {
+        flow: u64,
+        is_control: bool,
+    },
     /// Uses idle capacity, and a minimum share of a busy link.
     Background,
 }
 
 impl Class {
+    /// Returns the flow whose queue the message waits in.
+    pub(crate) fn get_scheduled_flow(self) -> Option<u64> {
+        match self {
+            Self::Query { flow } | Self::Reliable { flow, is_control: false } => Some(flow),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_reliable_flow(self) -> Option<u64> {
+        if let Self::Reliable { flow, .. } = self { Some(flow) } else { None }
+    }
+
+    pub(crate) fn is_reliable(self) -> bool {
+        self.get_reliable_flow().is_some()
+    }
+
     /// Adds `byte_count` bytes of this class to `reservation`. Only queries fail at the memory limit,
     /// so that they cannot stop writes or link state.
     pub(crate) fn reserve_memory(
@@ -53,9 +81,9 @@ impl Class {
         reservation: &mut Reservation,
         byte_count: usize,
     ) -> Result<()> {
-        match self {
-            Self::Query { .. } => return reservation.grow(byte_count),
-            _ => reservation.grow_unconditionally(byte_count),
+        match self.get_scheduled_flow() {
+            Some(_) => return reservation.grow(byte_count),
+            None => reservation.grow_unconditionally(byte_count),
         }
         Ok(())
     }

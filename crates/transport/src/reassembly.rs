@@ -1,6 +1,7 @@
 //! Joins the frames of a message at its destination.
 //!
-//! Frames of a routed message arrive out of order when its path changes.
+//! Frames of a routed message arrive out of order when its path changes, and those of a reliable
+//! one may arrive twice.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub(crate) enum Reassembly {
 
 pub(crate) struct Reassembler {
     messages: BTreeMap<(NodeId, u32), PartialMessage>,
+    /// When each reliable message was completed, so that a second copy of a frame starts no other.
+    completion_times: BTreeMap<(NodeId, u32), Instant>,
     query_memory: Reservation,
     other_memory: Reservation,
 }
@@ -46,6 +49,7 @@ impl Reassembler {
     pub fn new(memory: &MemoryBudget) -> Self {
         Self {
             messages: BTreeMap::new(),
+            completion_times: BTreeMap::new(),
             query_memory: memory.create_reservation(),
             other_memory: memory.create_reservation(),
         }
@@ -58,6 +62,9 @@ impl Reassembler {
             Part::Next { message_id, index, is_last } => (message_id, index, None, is_last),
         };
         let key = (source, message_id);
+        if self.completion_times.contains_key(&key) {
+            return Reassembly::Incomplete;
+        }
         let class = self.messages.get(&key).map_or(frame.class, |message| message.class);
         if !self.reserve_frame(class) {
             self.remove_message(key);
@@ -86,20 +93,24 @@ impl Reassembler {
         let payloads: Vec<&[u8]> = message.payloads.values().map(Bytes::as_ref).collect();
         let payload = Bytes::from(payloads.concat());
         self.remove_message(key);
+        self.completion_times.extend(class.is_reliable().then_some((key, now)));
         Reassembly::Complete(envelope, payload)
     }
 
-    /// Drops the messages that `neighbour` was sending directly, and returns their classes.
-    pub fn drop_direct_messages(&mut self, neighbour: NodeId) -> Vec<Class> {
-        self.drop_messages(|source, message| source == neighbour && !message.is_routed)
+    /// Drops the unreliable messages that `neighbour` was sending directly.
+    pub fn drop_direct_messages(&mut self, neighbour: NodeId) {
+        self.drop_messages(|source, message| {
+            source == neighbour && !message.is_routed && !message.class.is_reliable()
+        });
     }
 
     pub fn drop_expired_messages(&mut self, now: Instant) -> Vec<Class> {
+        self.completion_times.retain(|_, time| *time + REASSEMBLY_TIMEOUT > now);
         self.drop_messages(|_, message| message.update_time + REASSEMBLY_TIMEOUT <= now)
     }
 
     pub fn drop_flow(&mut self, flow: u64) {
-        self.drop_messages(|_, message| message.class == Class::Query { flow });
+        self.drop_messages(|_, message| message.class.get_scheduled_flow() == Some(flow));
     }
 
     fn drop_messages(&mut self, matches: impl Fn(NodeId, &PartialMessage) -> bool) -> Vec<Class> {
@@ -116,14 +127,14 @@ impl Reassembler {
 
     fn reserve_frame(&mut self, class: Class) -> bool {
         let reservation = self.get_reservation(class);
-        (matches!(class, Class::Query { .. }) || reservation.get_byte_count() < MAX_BUFFERED_BYTES)
+        (class.get_scheduled_flow().is_some() || reservation.get_byte_count() < MAX_BUFFERED_BYTES)
             && class.reserve_memory(reservation, FRAME_BYTES).is_ok()
     }
 
     fn get_reservation(&mut self, class: Class) -> &mut Reservation {
-        match class {
-            Class::Query { .. } => &mut self.query_memory,
-            _ => &mut self.other_memory,
+        match class.get_scheduled_flow() {
+            Some(_) => &mut self.query_memory,
+            None => &mut self.other_memory,
         }
     }
 }

@@ -12,8 +12,8 @@ use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_types::Result;
 use tokio::time::Instant;
 
-use crate::Class;
 use crate::frame::Frame;
+use crate::{Class, FIRST_BACKGROUND_FLOW, FLOW_SEQUENCE_BITS};
 
 /// A class accepts no message while it has this many bytes queued on the link. Queries have the
 /// node's memory budget as their limit instead.
@@ -22,9 +22,6 @@ pub const MAX_QUEUED_BYTES: usize = 32 << 20;
 const ENTRY_BYTES: usize = 128;
 /// The bytes of other classes that earn waiting background traffic one byte.
 const BYTES_PER_BACKGROUND_BYTE: i64 = 9;
-/// A flow that sent within this time before a link failure may have lost frames. It exceeds the
-/// longest detection time of a one-way partition, which is two maximal silence timeouts.
-const LOSS_WINDOW: Duration = Duration::from_secs(30);
 /// A flow enters its second level after this many bytes, and each later one after `LEVEL_GROWTH`
 /// times as many.
 const FIRST_LEVEL_BYTES: u64 = 512;
@@ -65,6 +62,8 @@ impl Queue {
 
 struct Flow {
     queue: Queue,
+    /// Count toward the level as sent bytes do.
+    initial_bytes: u64,
     /// Includes headers.
     sent_bytes: u64,
     last_send_time: Instant,
@@ -74,10 +73,8 @@ struct Flow {
 }
 
 impl Flow {
-    fn get_level(&self, flow: u64) -> u64 {
-        let initial_bytes =
-            if flow >= crate::FIRST_BACKGROUND_FLOW { BACKGROUND_FLOW_BYTES } else { 0 };
-        ((self.sent_bytes + initial_bytes) / FIRST_LEVEL_BYTES)
+    fn get_level(&self) -> u64 {
+        ((self.sent_bytes + self.initial_bytes) / FIRST_LEVEL_BYTES)
             .checked_ilog(LEVEL_GROWTH)
             .map_or(0, |exponent| u64::from(exponent) + 1)
     }
@@ -85,6 +82,7 @@ impl Flow {
 
 pub(crate) struct Scheduler {
     control: Queue,
+    reliable_control: Queue,
     write: Queue,
     background: Queue,
     flows: BTreeMap<u64, Flow>,
@@ -100,6 +98,7 @@ impl Scheduler {
     pub fn new(memory: &MemoryBudget) -> Self {
         Self {
             control: Queue::default(),
+            reliable_control: Queue::default(),
             write: Queue::default(),
             background: Queue::default(),
             flows: BTreeMap::new(),
@@ -130,39 +129,66 @@ impl Scheduler {
         let queued_bytes = match class {
             Class::Control => self.control.get_memory_bytes(),
             Class::Write => self.write.get_memory_bytes(),
-            Class::Query { .. } => return false,
+            Class::Query { .. } | Class::Reliable { .. } => return false,
             Class::Background => self.background.get_memory_bytes(),
         };
         queued_bytes >= MAX_QUEUED_BYTES
     }
 
     pub fn push_frame(&mut self, frame: Frame, now: Instant) -> Result<()> {
-        let class = frame.class;
-        class.reserve_memory(&mut self.memory, frame.payload.len() + ENTRY_BYTES)?;
-        match class {
+        frame.class.reserve_memory(&mut self.memory, frame.payload.len() + ENTRY_BYTES)?;
+        self.insert_frame(frame, now);
+        Ok(())
+    }
+
+    /// Queues a frame that has left another queue of this node, whatever the memory limit.
+    pub fn push_moved_frame(&mut self, frame: Frame, now: Instant) {
+        self.memory.grow_unconditionally(frame.payload.len() + ENTRY_BYTES);
+        self.insert_frame(frame, now);
+    }
+
+    fn insert_frame(&mut self, frame: Frame, now: Instant) {
+        match frame.class {
             Class::Control => self.control.push_frame(frame),
+            Class::Reliable { is_control: true, .. } => self.reliable_control.push_frame(frame),
             Class::Write => self.write.push_frame(frame),
             Class::Background => self.background.push_frame(frame),
-            Class::Query { flow } => {
-                let state = self.flows.entry(flow).or_insert_with(|| Flow {
-                    queue: Queue::default(),
-                    sent_bytes: 0,
-                    last_send_time: now,
-                    is_routed: false,
-                    is_cancelled: false,
-                });
+            Class::Query { flow } | Class::Reliable { flow, .. } => {
+                let state = self.open_flow(flow, now);
                 state.is_routed |= frame.route.is_some();
-                state.is_cancelled = false;
                 state.queue.push_frame(frame);
-                self.ready_flows.insert((state.get_level(flow), flow));
+                let level = state.get_level();
+                self.ready_flows.insert((level, flow));
             }
         }
-        Ok(())
+    }
+
+    fn open_flow(&mut self, flow: u64, now: Instant) -> &mut Flow {
+        let mut initial_bytes = 0;
+        if flow >= FIRST_BACKGROUND_FLOW {
+            initial_bytes = BACKGROUND_FLOW_BYTES;
+        } else if !self.flows.contains_key(&flow) {
+            let mask = (1 << FLOW_SEQUENCE_BITS) - 1;
+            let attempts = self.flows.range(flow & !mask..=flow | mask).map(|(_, state)| state);
+            initial_bytes =
+                attempts.filter(|state| state.is_cancelled).map(|state| state.sent_bytes).sum();
+        }
+        self.flows.entry(flow).or_insert_with(|| Flow {
+            queue: Queue::default(),
+            initial_bytes,
+            sent_bytes: 0,
+            last_send_time: now,
+            is_routed: false,
+            is_cancelled: false,
+        })
     }
 
     /// Passes the next frame, if any, to `transmit`, which returns the bytes that it charged.
     pub fn send_next_frame(&mut self, now: Instant, mut transmit: impl FnMut(&Frame) -> usize) {
-        if let Some(frame) = self.control.pop_frame(&mut self.memory) {
+        let control_frame = self.control.pop_frame(&mut self.memory);
+        if let Some(frame) =
+            control_frame.or_else(|| self.reliable_control.pop_frame(&mut self.memory))
+        {
             transmit(&frame);
             return;
         }
@@ -197,7 +223,7 @@ impl Scheduler {
             // The record outlives the flow, so it must not keep a buffer.
             state.queue = Queue::default();
         } else {
-            self.ready_flows.insert((state.get_level(flow), flow));
+            self.ready_flows.insert((state.get_level(), flow));
         }
         Some(charged_bytes)
     }
@@ -205,7 +231,7 @@ impl Scheduler {
     pub fn cancel_flow(&mut self, flow: u64) {
         if let Some(state) = self.flows.get_mut(&flow) {
             self.memory.shrink(std::mem::take(&mut state.queue).get_memory_bytes());
-            self.ready_flows.remove(&(state.get_level(flow), flow));
+            self.ready_flows.remove(&(state.get_level(), flow));
             state.is_cancelled = true;
         }
     }
@@ -215,20 +241,35 @@ impl Scheduler {
         self.flows.get(&flow).is_some_and(|state| state.is_routed && state.sent_bytes > 0)
     }
 
-    /// Drops every queued frame and returns the flows that may have lost frames with the session.
-    pub fn clear_queues(&mut self, last_contact: Instant) -> Vec<u64> {
-        let may_have_lost = |state: &Flow| {
-            let is_recent = state.last_send_time + LOSS_WINDOW >= last_contact;
-            !state.is_cancelled && (is_recent || state.is_routed || !state.queue.entries.is_empty())
-        };
-        let lost_flows = self.flows.iter().filter(|(_, state)| may_have_lost(state));
-        let lost_flows: Vec<u64> = lost_flows.map(|(&flow, _)| flow).collect();
-        lost_flows.iter().for_each(|&flow| self.cancel_flow(flow));
+    /// Returns the frame that is next in a scheduler which has only reliable frames.
+    pub fn peek_reliable_frame(&self) -> Option<&Frame> {
+        let peek_flow = || self.flows[&self.ready_flows.first()?.1].queue.entries.front();
+        self.reliable_control.entries.front().or_else(peek_flow)
+    }
+
+    /// Removes the reliable frames, and returns them in the order of each flow.
+    pub fn take_reliable_frames(&mut self) -> Vec<Frame> {
+        let mut queues = vec![std::mem::take(&mut self.reliable_control)];
+        self.ready_flows.retain(|(_, flow)| {
+            let queue = &mut self.flows.get_mut(flow).expect("a ready flow has a record").queue;
+            if queue.entries.iter().all(|frame| frame.class.is_reliable()) {
+                queues.push(std::mem::take(queue));
+            }
+            !queue.entries.is_empty()
+        });
+        self.memory.shrink(queues.iter().map(Queue::get_memory_bytes).sum());
+        queues.into_iter().flat_map(|queue| queue.entries).collect()
+    }
+
+    /// Drops the queued frames. The reliable ones must have been taken.
+    pub fn clear_queues(&mut self) {
+        while let Some(&(_, flow)) = self.ready_flows.first() {
+            self.cancel_flow(flow);
+        }
         for queue in [&mut self.control, &mut self.write, &mut self.background] {
             self.memory.shrink(std::mem::take(queue).get_memory_bytes());
         }
         self.background_credit = 0;
-        lost_flows
     }
 
     /// Returns the bytes that `flow` has sent, with headers, and queued.

@@ -97,6 +97,11 @@ impl Shaper {
         (self.idle_time <= now + lookahead || can_fill_segment) && !self.is_backlogged()
     }
 
+    /// Returns the bytes of the frames that are scheduled and not yet written.
+    pub fn get_packet_bytes(&self) -> usize {
+        self.packet_bytes
+    }
+
     fn is_backlogged(&self) -> bool {
         let latency = self.settings.emulated_latency.unwrap_or_default();
         let in_flight_bytes = (self.settings.bytes_per_second * latency.as_secs_f64()) as usize;

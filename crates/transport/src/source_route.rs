@@ -56,14 +56,16 @@ pub(crate) fn list_detours(
         used_ports.extend(&ports);
         Some((ports, time))
     };
-    let Some((_, usual_time)) = take_path(&|hop| hop == usual_hop) else { return Vec::new() };
+    let usual_path = take_path(&|hop| hop == usual_hop);
+    let paths = Vec::from_iter(std::iter::from_fn(|| take_path(&|hop| hop != usual_hop)));
+    let Some(&(_, usual_time)) = usual_path.as_ref().or(paths.first()) else { return Vec::new() };
     let create_detour = |(ports, time): (Vec<Port>, Duration)| {
         let route = (ports.iter())
             .try_fold(SourceRoute::default(), |route, &(_, port)| route.prepend_port(port))?;
         let (first_hop, route) = route.split_first_hop(neighbours)?;
         Some(Detour { first_hop, route, extra_time: time.saturating_sub(usual_time) })
     };
-    std::iter::from_fn(|| take_path(&|_| true)).filter_map(create_detour).collect()
+    paths.into_iter().filter_map(create_detour).collect()
 }
 
 /// Returns the links of the cheapest path whose first is not in `used_ports`, last first, and its time.

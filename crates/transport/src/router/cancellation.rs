@@ -23,7 +23,7 @@ pub(super) struct CancelledFlow {
 
 impl Router {
     pub(super) fn is_cancelled(&self, class: Class) -> bool {
-        matches!(class, Class::Query { flow } if self.cancelled_flows.contains_key(&flow))
+        class.get_scheduled_flow().is_some_and(|flow| self.cancelled_flows.contains_key(&flow))
     }
 
     /// `sender` is the neighbour that the cancellation came from.
@@ -37,7 +37,7 @@ impl Router {
         self.reassembler.drop_flow(flow);
         let mut next_hops = NodeSet::new();
         for (&neighbour, link) in &mut self.links {
-            link.scheduler.cancel_flow(flow);
+            link.cancel_flow(flow);
             next_hops.extend(link.scheduler.has_routed_flow(flow).then_some(neighbour));
         }
         next_hops.iter().for_each(|neighbour| self.send_cancellation(neighbour, flow, now));
@@ -45,7 +45,7 @@ impl Router {
 
     /// The source of a direct frame takes part in the job, and so learns of its end anyway.
     pub(super) fn reject_cancelled_frame(&mut self, sender: NodeId, frame: &Frame, now: Instant) {
-        if let (Class::Query { flow }, Some(_)) = (frame.class, frame.route) {
+        if let (Some(flow), Some(_)) = (frame.class.get_scheduled_flow(), frame.route) {
             self.send_cancellation(sender, flow, now);
         }
     }

@@ -18,7 +18,7 @@ use crate::source_route::{Detour, SourceRoute, list_detours};
 /// No detour is searched for a shorter backlog.
 pub const MIN_DETOUR_BACKLOG_BYTES: usize = 4 * MAX_FRAME_PAYLOAD_BYTES;
 /// The extra hops of a detour delay its frame, and also the other frames on their links.
-const EXTRA_TIME_WEIGHT: f64 = 2.0;
+pub(super) const EXTRA_TIME_WEIGHT: f64 = 2.0;
 /// A search runs on the network thread, and takes up to a millisecond on a large mesh.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SEARCH_BURST: u32 = 16;
@@ -105,7 +105,7 @@ impl Router {
         destination: NodeId,
         now: Instant,
     ) -> Option<(NodeId, SourceRoute)> {
-        let Class::Query { flow } = class else { return None };
+        let flow = class.get_scheduled_flow()?;
         let usual_link = &self.links[&usual_hop];
         let backlog_bytes = usual_link.scheduler.get_flow_backlog(flow);
         if backlog_bytes < MIN_DETOUR_BACKLOG_BYTES {
@@ -118,7 +118,8 @@ impl Router {
         let detours = self.detour_cache.get_or_search(state.get_version(), key, now, search)?;
         let mut best = (backlog_bytes as f64 / usual_link.parameters.bytes_per_second, None);
         for detour in detours {
-            let Some(link) = self.links.get(&detour.first_hop).filter(|link| link.is_up()) else {
+            let Some(link) = self.links.get(&detour.first_hop).filter(|link| link.is_usable())
+            else {
                 continue;
             };
             let seconds = link.scheduler.get_foreground_backlog() as f64

@@ -1,8 +1,9 @@
 //! The state machine of one node's links. It performs no I/O and takes the time as a parameter.
 //!
 //! This file forwards frames; `sessions` keeps the link state current, `detours` avoids busy links,
-//! and `cancellation` drops the frames of cancelled flows.
+//! `bypass` avoids failed ones, and `cancellation` drops the frames of cancelled flows.
 
+mod bypass;
 mod cancellation;
 mod detours;
 mod sessions;
@@ -11,11 +12,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cutwise_runtime::MemoryBudget;
+use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_topology::Topology;
-use cutwise_types::{Error, NodeId, Result, SqlState};
+use cutwise_types::{Error, NodeId, Result, SqlState, mix_bits};
 use tokio::time::Instant;
 
+pub(crate) use self::bypass::BypassCache;
+use self::bypass::ParkedFrame;
 use self::cancellation::CancelledFlow;
 use self::detours::DetourCache;
 pub use self::detours::MIN_DETOUR_BACKLOG_BYTES;
@@ -26,10 +29,10 @@ use crate::frame::{Envelope, Frame, MAX_FRAME_PAYLOAD_BYTES, Part, RouteHeader};
 use crate::link::Link;
 use crate::reassembly::{Reassembler, Reassembly};
 use crate::scheduler::MAX_QUEUED_BYTES;
-use crate::{Class, MAX_MESSAGE_BYTES, MeshConfig, Message, ReplyAddress};
+use crate::{Class, MAX_MESSAGE_BYTES, MeshConfig, Message, ProcessId, ReplyAddress};
 
 /// The hops that a frame may take beyond the node count, for detours during failures.
-const SPARE_HOP_COUNT: usize = 32;
+const SPARE_HOP_COUNT: usize = 96;
 
 pub(crate) struct OutgoingMessage {
     pub destination: NodeId,
@@ -50,6 +53,10 @@ pub(crate) struct Router {
     reassembler: Reassembler,
     cancelled_flows: BTreeMap<u64, CancelledFlow>,
     detour_cache: DetourCache,
+    parked_frames: Vec<ParkedFrame>,
+    /// Invariant: covers the payloads of `parked_frames`.
+    parked_memory: Reservation,
+    process_id: ProcessId,
     pub memory: MemoryBudget,
     emulates_latency: bool,
     is_shaped: bool,
@@ -74,6 +81,9 @@ impl Router {
             reassembler: Reassembler::new(&config.memory),
             cancelled_flows: BTreeMap::new(),
             detour_cache: DetourCache::default(),
+            parked_frames: Vec::new(),
+            parked_memory: config.memory.create_reservation(),
+            process_id: ProcessId((mix_bits(config.seed) as u32).to_le_bytes()),
             memory: config.memory.clone(),
             emulates_latency: config.emulates_latency,
             is_shaped: true,
@@ -96,11 +106,6 @@ impl Router {
 
     /// Queues or delivers a message from this node, and returns its first hop.
     pub fn send_message(&mut self, message: OutgoingMessage, now: Instant) -> Result<NodeId> {
-        let class = message.class;
-        self.enqueue_message(message, now).inspect_err(|_| self.delivery.report_loss(class))
-    }
-
-    fn enqueue_message(&mut self, message: OutgoingMessage, now: Instant) -> Result<NodeId> {
         let OutgoingMessage { destination, envelope, class, payload, is_multipath } = message;
         if self.delivery.is_closed() {
             return Err(Error::new(SqlState::UNAVAILABLE, "the node is shutting down"));
@@ -118,20 +123,23 @@ impl Router {
             self.deliver_envelope(self.node, envelope, class, payload);
             return Ok(self.node);
         }
-        let first_hop = self.choose_next_hop(destination, class, true)?;
-        let hop_limit = self.get_topology().get_node_count() + SPARE_HOP_COUNT;
-        let hop_limit = u16::try_from(hop_limit).unwrap_or(u16::MAX);
-        let route =
-            RouteHeader { source: self.node, destination, hop_limit, detour: Default::default() };
         let part = if payload.len() <= MAX_FRAME_PAYLOAD_BYTES {
             Part::Whole(envelope)
         } else {
             self.next_message_id = self.next_message_id.wrapping_add(1);
             Part::First { message_id: self.next_message_id, envelope }
         };
-        let frame =
-            Frame { route: (first_hop != destination).then_some(route), class, part, payload };
-        if matches!(class, Class::Query { .. }) && (is_multipath || frame.route.is_some()) {
+        let (route, mut frame) =
+            (self.create_route(destination), Frame { route: None, class, part, payload });
+        let first_hop = match self.choose_next_hop(destination, class, true) {
+            Err(_) if class.is_reliable() => {
+                self.park_frame(frame, route, now);
+                return Ok(self.node);
+            }
+            first_hop => first_hop?,
+        };
+        frame.route = (first_hop != destination).then_some(route);
+        if class.get_scheduled_flow().is_some() && (is_multipath || frame.route.is_some()) {
             self.enqueue_with_detours(frame, route, first_hop, now)?;
         } else {
             self.get_link(first_hop).enqueue_frame(frame, now)?;
@@ -139,8 +147,14 @@ impl Router {
         Ok(first_hop)
     }
 
+    fn create_route(&self, destination: NodeId) -> RouteHeader {
+        let hop_limit = self.get_topology().get_node_count() + SPARE_HOP_COUNT;
+        let hop_limit = u16::try_from(hop_limit).unwrap_or(u16::MAX);
+        RouteHeader { source: self.node, destination, hop_limit, detour: Default::default() }
+    }
+
     /// A source uses its direct link to the destination even if a detour is faster, because the
-    /// planner chose that link.
+    /// planner chose that link. A reliable frame waits there for a bypass if the link is down.
     fn choose_next_hop(
         &self,
         destination: NodeId,
@@ -149,6 +163,9 @@ impl Router {
     ) -> Result<NodeId> {
         let is_up = |neighbour: &NodeId| self.links.get(neighbour).is_some_and(Link::is_up);
         let direct_hop = Some(destination).filter(is_up);
+        if is_source && class.is_reliable() && self.links.contains_key(&destination) {
+            return Ok(destination);
+        }
         let next_hop = direct_hop.filter(|_| is_source).or_else(|| {
             self.database.get_state().get_first_hop(destination).filter(is_up).or(direct_hop)
         });
@@ -171,6 +188,14 @@ impl Router {
 
     /// Handles a frame from `neighbour`. After an error the caller must close the session.
     pub fn handle_frame(&mut self, neighbour: NodeId, frame: Frame, now: Instant) -> Result<()> {
+        let link = self.get_link(neighbour);
+        if frame.class.is_reliable()
+            && link.sent_frames.record_received_frame()
+            && link.scheduler.is_empty()
+            && link.is_up()
+        {
+            self.send_link_state(neighbour, Bytes::new(), now);
+        }
         if self.is_cancelled(frame.class) {
             self.reject_cancelled_frame(neighbour, &frame, now);
             return Ok(());
@@ -201,10 +226,14 @@ impl Router {
 
     fn forward_frame(&mut self, route: RouteHeader, mut frame: Frame, now: Instant) {
         let (class, part) = (frame.class, frame.part);
-        let next_hop = self.continue_route(class, route, now);
-        let Some(((next_hop, detour), hop_limit)) = next_hop.zip(route.hop_limit.checked_sub(1))
-        else {
+        let Some(hop_limit) = route.hop_limit.checked_sub(1) else {
             return self.report_dropped_frame(route.source, class, part);
+        };
+        let Some((next_hop, detour)) = self.continue_route(class, route, now) else {
+            if class.is_reliable() {
+                self.park_frame(frame, RouteHeader { hop_limit, ..route }, now);
+            }
+            return;
         };
         frame.route = Some(RouteHeader { hop_limit, detour, ..route });
         let link = self.get_link(next_hop);
@@ -255,5 +284,7 @@ impl Router {
     pub fn close(&mut self) {
         self.delivery.close();
         self.links.clear();
+        self.parked_frames.clear();
+        self.parked_memory = self.memory.create_reservation();
     }
 }

@@ -51,16 +51,13 @@ impl Router {
     /// Ends the session with `neighbour`, if there is one.
     pub fn close_session(&mut self, neighbour: NodeId, cause: &str, now: Instant) {
         let Some(link) = self.links.get_mut(&neighbour).filter(|link| link.is_up()) else { return };
-        let lost_flows = link.close_session(now);
+        link.close_session(now);
         link.unsent_advertisements = NodeSet::new();
         tracing::info!(neighbour = self.get_node_name(neighbour), cause, "link is down");
         self.advertise_own_status(now);
         self.delivery.calls.retain(|_, call| call.first_hop != neighbour);
         self.delivery.emit_event(MeshEvent::LinkDown { neighbour });
-        let sent_classes = lost_flows.into_iter().map(|flow| Class::Query { flow });
-        for class in sent_classes.chain(self.reassembler.drop_direct_messages(neighbour)) {
-            self.delivery.report_loss(class);
-        }
+        self.reassembler.drop_direct_messages(neighbour);
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>, now: Instant) {
@@ -69,7 +66,12 @@ impl Router {
         for neighbour in self.list_live_neighbours().difference(&neighbours).iter() {
             self.close_session(neighbour, "the link was removed from the topology", now);
         }
-        self.links.retain(|&neighbour, _| neighbours.contains(neighbour));
+        for neighbour in
+            NodeSet::from_iter(self.links.keys().copied()).difference(&neighbours).iter()
+        {
+            self.park_held_frames(neighbour, now);
+            self.links.remove(&neighbour);
+        }
         for (neighbour, parameters) in list_neighbours(&topology, self.node) {
             let link = self.links.entry(neighbour);
             link.or_insert_with(|| {
@@ -104,9 +106,10 @@ impl Router {
                 self.send_link_state(neighbour, Bytes::new(), now);
             }
         }
+        self.retry_parked_frames(now);
         self.tick_count += 1;
         if self.tick_count.is_multiple_of(TICKS_PER_EXPIRY) {
-            self.links.values_mut().for_each(|link| link.scheduler.expire_flows(now));
+            self.links.values_mut().for_each(|link| link.expire_flows(now));
             self.expire_cancelled_flows(now);
             for class in self.reassembler.drop_expired_messages(now) {
                 self.delivery.report_loss(class);
@@ -220,6 +223,7 @@ impl Router {
             .filter(|(_, link)| link.is_up() && link.is_silence_reported == Some(true));
         NodeStatus {
             silent_neighbours: silent_links.map(|(&neighbour, _)| neighbour).collect(),
+            process_id: self.process_id,
             is_unreadable: self.is_unreadable,
             down_neighbours: down_links.map(|(&neighbour, _)| neighbour).collect(),
             load_levels: busy_links
@@ -252,7 +256,7 @@ impl Router {
     fn finish_update(&mut self, urgency: Urgency, now: Instant) {
         self.database.publish_state();
         match urgency {
-            Urgency::NextTick => {}
+            Urgency::NextTick => return,
             Urgency::RateLimited => {
                 for link in
                     self.links.values_mut().filter(|link| !link.unsent_advertisements.is_empty())
@@ -271,6 +275,8 @@ impl Router {
                 self.flood_advertisements(true, now);
             }
         }
+        self.report_lost_relays();
+        self.retry_parked_frames(now);
     }
 
     /// Sends the unsent advertisements on each link whose flood is due, or on all if `is_urgent`.
@@ -306,7 +312,7 @@ impl Router {
         self.send_link_state(neighbour, encode_message(&advertisements), now);
     }
 
-    fn send_link_state(&mut self, destination: NodeId, payload: Bytes, now: Instant) {
+    pub(super) fn send_link_state(&mut self, destination: NodeId, payload: Bytes, now: Instant) {
         let (envelope, class) = (Envelope::LinkState, Class::Control);
         let message =
             OutgoingMessage { destination, envelope, class, payload, is_multipath: false };

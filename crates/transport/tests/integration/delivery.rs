@@ -39,16 +39,13 @@ async fn a_call_returns_its_own_reply_or_times_out() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn oversized_messages_and_full_queues_are_refused_and_reported() {
+async fn oversized_messages_and_full_queues_are_refused() {
     let mesh = TestMesh::start(TopologyKind::Line, 2).await;
-    let mut events = mesh[0].subscribe_events();
-    let send = |flow, length| {
-        mesh[0].send(NodeId(1), SERVICE, Class::Query { flow }, vec![0; length].into())
-    };
+    let send =
+        |flow, length| mesh[0].send(NodeId(1), SERVICE, create_class(flow), vec![0; length].into());
     assert_eq!(send(1, MAX_MESSAGE_BYTES + 1).unwrap_err().state, SqlState::LIMIT_EXCEEDED);
     send(2, MEMORY_BYTES - 1000).unwrap();
     assert_eq!(send(3, 5000).unwrap_err().state, SqlState::OUT_OF_MEMORY);
-    assert_eq!(drain_events(&mut events), [1, 3].map(|flow| MeshEvent::FlowLost { flow }));
     let send_write =
         |length| mesh[0].send(NodeId(1), SERVICE, Class::Write, vec![0; length].into());
     send_write(5000).unwrap();
@@ -64,7 +61,7 @@ async fn a_relay_or_destination_without_memory_reports_a_query_and_passes_a_writ
         let mesh = TestMesh::start(TopologyKind::Line, 3).await;
         let mut events = mesh[node].subscribe_events();
         let reservation = mesh.memory[node].reserve(MEMORY_BYTES - 1000).unwrap();
-        mesh[0].send(NodeId(2), SERVICE, Class::Query { flow: 1 }, create_payload(9000)).unwrap();
+        mesh[0].send(NodeId(2), SERVICE, create_class(1), create_payload(9000)).unwrap();
         sleep(SECOND).await;
         assert_eq!(events.try_recv(), Ok(MeshEvent::FlowLost { flow: 1 }));
         mesh[0].send(NodeId(2), SERVICE, Class::Write, create_payload(8000)).unwrap();
@@ -84,7 +81,7 @@ async fn a_cancellation_at_either_end_empties_the_queue_of_a_relay() {
         let mesh = TestMesh::start_with(topology, true).await;
         let mut events = mesh[2].subscribe_events();
         let send = |source: usize, flow, length| {
-            mesh[source].send(NodeId(4), SERVICE, Class::Query { flow }, create_payload(length))
+            mesh[source].send(NodeId(4), SERVICE, create_class(flow), create_payload(length))
         };
         (0..2).for_each(|source| send(source, 1, 500_000).unwrap());
         sleep(2 * SECOND).await;

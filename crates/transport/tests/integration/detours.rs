@@ -1,12 +1,11 @@
 //! Frames of a query that has a backlog take other paths.
 
-use cutwise_transport::Class;
 use tokio::time::Instant;
 
 use super::*;
 
 const FLOW: u64 = 7;
-const QUERY: Class = Class::Query { flow: FLOW };
+const QUERY: Class = create_class(FLOW);
 
 /// Takes two seconds on one link.
 fn create_payload() -> Bytes {
@@ -47,13 +46,13 @@ async fn other_messages_take_one_path() {
     let mesh = TestMesh::start(TopologyKind::Ring, 8).await;
     mesh[0].send(NodeId(1), SERVICE, QUERY, create_payload()).unwrap();
     mesh[0].send(NodeId(3), SERVICE, Class::Write, create_payload()).unwrap();
-    mesh[0].send(NodeId(3), SERVICE, Class::Query { flow: 8 }, vec![0; 4000].into()).unwrap();
+    mesh[0].send(NodeId(3), SERVICE, create_class(8), vec![0; 4000].into()).unwrap();
     sleep(6 * SECOND).await;
     assert!(mesh[7].list_link_statistics().iter().all(|link| link.forwarded_frames == 0));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_failure_on_a_detour_is_reported_as_a_loss() {
+async fn a_crash_on_a_detour_is_reported_as_a_loss() {
     let mesh = TestMesh::start(TopologyKind::Ring, 8).await;
     let mut events = mesh[6].subscribe_events();
     mesh[0].send(NodeId(2), SERVICE, QUERY, create_payload()).unwrap();

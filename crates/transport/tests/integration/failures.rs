@@ -1,10 +1,4 @@
-use std::collections::BTreeSet;
-
-use cutwise_transport::Class;
 use cutwise_types::{NodeSet, SqlState};
-use futures::FutureExt;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::Instant;
 
@@ -15,7 +9,7 @@ async fn a_silent_relay_is_detected_and_routed_around() {
     let mesh = TestMesh::start(TopologyKind::Ring, 8).await;
     let mut events = mesh[1].subscribe_events();
     mesh.network.isolate_node(NodeId(2));
-    mesh[0].send(NodeId(3), SERVICE, Class::Query { flow: 7 }, create_payload(1)).unwrap();
+    mesh[0].send(NodeId(3), SERVICE, create_class(7), create_payload(1)).unwrap();
     sleep(SECOND).await;
     assert_eq!(drain_events(&mut events), []);
     sleep(SECOND + SECOND / 20).await;
@@ -26,7 +20,10 @@ async fn a_silent_relay_is_detected_and_routed_around() {
     let error = mesh[0].send(NodeId(2), SERVICE, Class::Write, Bytes::new()).unwrap_err();
     assert_eq!(error.state, SqlState::UNAVAILABLE);
     mesh[0].send(NodeId(3), SERVICE, Class::Write, create_payload(2)).unwrap();
-    assert_eq!(mesh[3].subscribe(SERVICE).recv().await.unwrap().payload.len(), 2);
+    let mut messages = mesh[3].subscribe(SERVICE);
+    for expected_length in [1, 2] {
+        assert_eq!(messages.recv().await.unwrap().payload.len(), expected_length);
+    }
     mesh.network.heal_all();
     mesh.wait_until_converged().await;
 }
@@ -86,54 +83,4 @@ async fn another_protocol_version_is_refused() {
     connection.stream.write_all(b"CUTW\x63\0\0\0\x01\0\0\0\0\0\0\0\0\0").await.unwrap();
     connection.stream.read_to_end(&mut Vec::new()).await.unwrap();
     assert_eq!(drain_events(&mut events), []);
-}
-
-/// Sends one message on each of many flows while links fail, and checks that each message arrives
-/// intact at most once, and that some node reports every flow whose message does not arrive.
-#[tokio::test(start_paused = true)]
-async fn every_lost_query_message_is_reported() {
-    for seed in 0..20 {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mesh = TestMesh::start(TopologyKind::Grid, 9).await;
-        let receivers: Vec<_> = mesh
-            .nodes
-            .iter()
-            .map(|(node, _)| (node.subscribe(SERVICE), node.subscribe_events()))
-            .collect();
-        for flow in 1..=300 {
-            let link = mesh.topology.get_links()[random.random_range(0..12)];
-            match random.random_range(0..40) {
-                0 => mesh.network.reset_link(link.source, link.target),
-                1 => mesh.network.set_blocked(link.source, link.target, true),
-                2 => mesh.network.isolate_node(link.target),
-                3 => mesh.network.heal_all(),
-                _ => {}
-            }
-            let (source, destination) =
-                (random.random_range(0..9), NodeId(random.random_range(0..9)));
-            let _ = mesh[source].send(
-                destination,
-                SERVICE,
-                Class::Query { flow },
-                create_payload(100 * flow as usize),
-            );
-            sleep(Duration::from_millis(random.random_range(0..100))).await;
-        }
-        sleep(10 * SECOND).await;
-
-        let (mut delivered, mut reported) = (BTreeSet::new(), Vec::new());
-        for (mut messages, mut events) in receivers {
-            while let Some(Some(message)) =
-                tokio::task::unconstrained(messages.recv()).now_or_never()
-            {
-                assert_eq!(message.payload, create_payload(message.payload.len()), "seed {seed}");
-                assert!(delivered.insert(message.payload.len() as u64 / 100), "seed {seed}");
-            }
-            reported.extend(drain_events(&mut events));
-        }
-        for flow in (1..=300).filter(|flow| !delivered.contains(flow)) {
-            assert!(reported.contains(&MeshEvent::FlowLost { flow }), "seed {seed}, flow {flow}");
-        }
-        mesh.nodes.iter().for_each(|(_, shutdown)| shutdown.cancel());
-    }
 }

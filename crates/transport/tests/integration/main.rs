@@ -3,6 +3,7 @@
 mod delivery;
 mod detours;
 mod failures;
+mod reliability;
 mod shaping;
 mod slow_links;
 mod tls;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cutwise_runtime::MemoryBudget;
 use cutwise_topology::{Outages, Topology, TopologyKind};
-use cutwise_transport::{MemoryNetwork, Mesh, MeshConfig, MeshEvent, Service};
+use cutwise_transport::{Class, MemoryNetwork, Mesh, MeshConfig, MeshEvent, Service};
 use cutwise_types::NodeId;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{sleep, timeout};
@@ -86,6 +87,10 @@ impl Index<usize> for TestMesh {
     fn index(&self, index: usize) -> &Mesh {
         &self.nodes[index].0
     }
+}
+
+const fn create_class(flow: u64) -> Class {
+    Class::Reliable { flow, is_control: false }
 }
 
 fn create_payload(length: usize) -> Bytes {

@@ -23,7 +23,7 @@ async fn a_sender_fills_the_link_and_never_exceeds_it() {
         let duration =
             start_time.elapsed() - if emulates_latency { latency } else { Duration::ZERO };
         let charged_bytes = mesh.count_sent_bytes(0, 1) - initial_bytes;
-        assert_eq!(charged_bytes / 1000, 1380 + 7 + 22 + 66);
+        assert_eq!(charged_bytes / 1000, 1380 + 6 + 22 + 66);
         let utilization = charged_bytes as f64 / duration.as_secs_f64() / BYTES_PER_SECOND;
         assert!((0.99..1.002).contains(&utilization), "{utilization} at {latency_ms} ms");
     }

@@ -1,5 +1,7 @@
 //! The sending state and the counters of the link to one neighbour.
 
+mod holding;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,6 +9,7 @@ use cutwise_runtime::MemoryBudget;
 use cutwise_types::{NodeId, NodeSet, Result};
 use tokio::time::Instant;
 
+pub(crate) use self::holding::Condition;
 use crate::acknowledgements::AcknowledgementModel;
 use crate::failure_detector::TICK_INTERVAL;
 use crate::flooding::FloodLimiter;
@@ -14,10 +17,13 @@ use crate::frame::{Envelope, Frame, FrameEncoder, MAX_FRAME_PAYLOAD_BYTES, Part}
 use crate::link_state::MAX_LOAD_LEVEL;
 use crate::path_monitor::{Feedback, PathMonitor};
 use crate::rate_estimator::{FULL_RATE_PERCENT, RateEstimator};
+use crate::retransmission::RetransmissionBuffer;
+use crate::router::BypassCache;
 use crate::scheduler::Scheduler;
 use crate::send_window::SendWindow;
 use crate::shaper::{Shaper, ShaperSettings, TLS_RECORD_BYTES};
-use crate::{Class, Stream};
+use crate::stall_detector::StallDetector;
+use crate::{Class, ProcessId, Stream};
 
 /// The interval over which utilization is averaged.
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
@@ -65,6 +71,15 @@ impl LinkParameters {
 pub(crate) struct Link {
     pub parameters: LinkParameters,
     pub scheduler: Scheduler,
+    pub sent_frames: RetransmissionBuffer,
+    /// The reliable frames that wait for a bypass. Invariant: empty unless `is_bypassed`.
+    pub held_frames: Scheduler,
+    is_bypassed: bool,
+    pub condition: Condition,
+    pub bypasses: BypassCache,
+    stall_detector: StallDetector,
+    /// The neighbour's, when the link state last changed.
+    pub process_id: ProcessId,
     shaper: Shaper,
     window: SendWindow,
     path: PathMonitor,
@@ -98,6 +113,13 @@ impl Link {
         Self {
             parameters,
             scheduler: Scheduler::new(memory),
+            sent_frames: RetransmissionBuffer::new(memory),
+            held_frames: Scheduler::new(memory),
+            is_bypassed: true,
+            condition: Condition::Down,
+            bypasses: BypassCache::default(),
+            stall_detector: StallDetector::default(),
+            process_id: ProcessId::default(),
             shaper: Shaper::new(ShaperSettings::UNSHAPED, now),
             window: SendWindow::default(),
             path: PathMonitor::default(),
@@ -200,18 +222,22 @@ impl Link {
         self.statistics.is_up = true;
         self.statistics.session_count += 1;
         self.encoder = FrameEncoder::default();
+        self.sent_frames.reset_session();
         self.record_input(0, now);
+        self.set_condition(Condition::Working, false, now);
     }
 
-    /// Drops the queued frames and returns the flows that may have lost frames.
-    pub fn close_session(&mut self, now: Instant) -> Vec<u64> {
+    /// Holds the reliable frames that the neighbour has not acknowledged, and drops all others.
+    pub fn close_session(&mut self, now: Instant) {
         self.statistics.is_up = false;
+        self.set_condition(Condition::Down, true, now);
+        self.stall_detector = StallDetector::default();
         self.load_level = 0;
         self.shaper.clear_packets();
         (self.window, self.last_stall_time) = Default::default();
         self.rate = RateEstimator::new(now);
         self.update_available_bytes();
-        self.scheduler.clear_queues(self.last_contact.unwrap_or(now))
+        self.scheduler.clear_queues();
     }
 
     pub fn record_input(&mut self, byte_count: usize, now: Instant) {
@@ -246,6 +272,9 @@ impl Link {
     }
 
     pub fn enqueue_frame(&mut self, frame: Frame, now: Instant) -> Result<()> {
+        if self.is_bypassed && frame.class.is_reliable() {
+            return self.held_frames.push_frame(frame, now);
+        }
         self.advance_shaper(now);
         self.scheduler.push_frame(frame, now)
     }
@@ -263,8 +292,15 @@ impl Link {
         while !self.scheduler.is_empty() && self.shaper.is_ready(now) {
             let window_bytes = self.get_window_size();
             self.scheduler.send_next_frame(now, |frame| {
-                let charged_bytes =
-                    self.shaper.schedule_frame(self.encoder.encode_frame(frame), now);
+                if let Some(flow) = frame.class.get_reliable_flow() {
+                    let neighbour = self.statistics.neighbour;
+                    let is_transit =
+                        frame.route.is_some_and(|route| route.destination != neighbour);
+                    self.sent_frames.record_sent_frame(frame, is_transit.then_some(flow), now);
+                }
+                let bytes =
+                    self.encoder.encode_frame(frame, self.sent_frames.take_acknowledgement());
+                let charged_bytes = self.shaper.schedule_frame(bytes, now);
                 self.statistics.sent_bytes += charged_bytes as u64;
                 self.statistics.sent_frames += 1;
                 let duration = self.shaper.settings.get_transmission_time(charged_bytes);
@@ -294,6 +330,7 @@ impl Link {
             }
         };
         self.path.record_write(packet.len());
+        self.stall_detector.record_write(packet.len(), !self.sent_frames.is_empty(), now);
         self.window.record_write(packet.len() + TLS_RECORD_BYTES);
         self.update_available_bytes();
         let count = self.acknowledgements.record_output(now);
@@ -304,7 +341,7 @@ impl Link {
     fn encode_feedback(&mut self, feedback: Feedback) -> Vec<u8> {
         let part = Part::Whole(Envelope::Feedback(feedback));
         let frame = Frame { route: None, class: Class::Control, part, payload: Bytes::new() };
-        let packet = self.encoder.encode_frame(&frame);
+        let packet = self.encoder.encode_frame(&frame, 0);
         self.statistics.sent_bytes += self.shaper.charge_write(packet.len()) as u64;
         packet
     }
@@ -349,7 +386,8 @@ impl Link {
 
     pub fn get_statistics(&self, now: Instant) -> LinkStatistics {
         LinkStatistics {
-            queued_bytes: self.scheduler.get_queued_bytes() as u64,
+            queued_bytes: (self.scheduler.get_queued_bytes() + self.held_frames.get_queued_bytes())
+                as u64,
             rate_percent: self.rate.get_percent(),
             time_since_contact: self.last_contact.map(|time| now - time),
             ..self.statistics.clone()
