@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import re
+import resource
 import ssl
 import subprocess
 import sys
@@ -26,10 +27,17 @@ LARGE_NODE_FRACTION = 1 / 30
 TIMEOUT_REFERENCE_FACTOR = 3
 STARTUP_TIMEOUT_SECONDS = 600
 CONNECTING_THREAD_COUNT = 16
+MACHINE_TIMEOUT_SECONDS = 3600
 STATUS_TIMEOUT_SECONDS = 3
 CONNECT_TIMEOUT_SECONDS = 10
 DIRECT_OPENER = build_opener(ProxyHandler({}))
 LINK_BYTES_PATTERN = r'cutwise_link_sent_bytes_total\{peer="(.*)"\} (\S+)'
+
+
+def raise_file_limit() -> None:
+    """Each connection and each emulated host takes a descriptor."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def download_file(url: str, timeout_seconds: float) -> bytes:
@@ -44,6 +52,7 @@ class Cluster:
         self.nodes = {
             node["id"]: node for node in json.loads(manifest_path.read_text())["nodes"]
         }
+        self.directory = manifest_path.parent
         self.settings, self.timeout_seconds = settings, timeout_seconds
         self.ca_path = manifest_path.parent / "credentials/ca.pem"
 
@@ -152,6 +161,21 @@ class Cluster:
         with ThreadPoolExecutor(CONNECTING_THREAD_COUNT) as threads:
             statuses = zip(urls, threads.map(fetch_status, urls), strict=True)
             return {url: status for url, status in statuses if status}
+
+    def wait_for_machines(self) -> None:
+        """A machine answers once its nodes have started, and have all their rows."""
+        deadline = time.monotonic() + MACHINE_TIMEOUT_SECONDS
+        urls = set() if self.has_local_nodes() else set(self.list_machine_urls())
+        for attempt in itertools.count():
+            urls -= self.fetch_machine_statuses().keys()
+            if not urls:
+                return
+            message = f"{len(urls)} machines have not answered, such as {min(urls)}"
+            if time.monotonic() > deadline:
+                sys.exit(f"after {MACHINE_TIMEOUT_SECONDS} s, {message}")
+            if attempt % 20 == 0:
+                print(message, flush=True)
+            time.sleep(1)
 
     def read_cpu_seconds(self) -> dict[str, float]:
         """Leaves out a node that has exited, or whose machine does not answer."""

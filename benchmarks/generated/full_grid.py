@@ -3,6 +3,7 @@
 
     define      writes a bundle without data; each machine generates its own rows
     generate    writes the Parquet files of some nodes into the bundle, for other tools
+    inject      on each machine: applies a scenario's faults to its nodes and links
     status      prints the state of the machines of a running cluster
     summarize   prints the tables of result files, also of an unfinished run
 
@@ -14,11 +15,17 @@ from dataclasses import fields
 from pathlib import Path
 
 from cluster import Cluster
+from full_size.availability import build_initial_state
 from full_size.clients import read_measurements
-from full_size.grid import GridOptions, define_grid, is_full_size
+from full_size.faults import FAULT_PLANS, FaultPlanner
+from full_size.grid import GridOptions, define_grid, is_full_size, load_grid
+from full_size.injection import FaultInjector, check_start_time
 from full_size.preparation import write_bundle_data
+from full_size.scenarios import DEFAULT_DURATION_SECONDS
 from full_size.summary import format_summary
 from mesh import generate_mesh
+from node_processes import read_nodes
+from overlay import join_overlay
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -65,6 +72,34 @@ def parse_arguments() -> argparse.Namespace:
         type=float,
         help="scales the number of literal sets of each shape",
     )
+    add(
+        "--links",
+        choices=["calm", "relayed", "real"],
+        help="relayed links are calm but can fail; real ones are also slow and lossy; both need root",
+    )
+    add(
+        "--inserted-hours",
+        type=int,
+        help="the end of the history that is inserted after the start, instead of seeded",
+    )
+    add(
+        "--insertion-rows",
+        dest="insertion_row_count",
+        type=int,
+        help="of each such INSERT",
+    )
+    add = commands.add_parser("inject").add_argument
+    for name in ("--bundle", "--config", "--data-dir"):
+        add(name, type=Path, required=True, help="as for machines.py serve")
+    add("--scenario", choices=FAULT_PLANS, required=True)
+    add(
+        "--start-at",
+        type=float,
+        required=True,
+        help="a Unix time; as for run.py, like the other options",
+    )
+    add("--duration", type=float, default=DEFAULT_DURATION_SECONDS)
+    add("--seed", type=int, default=1)
     generate = commands.add_parser("generate")
     generate.add_argument("--bundle", type=Path, required=True)
     generate.add_argument("--only-nodes", nargs="+", metavar="ID", help="default: all")
@@ -113,6 +148,18 @@ def print_status(cluster: Cluster) -> None:
         print(f"Least {name}: {byte_count / 2**30:.1f} GiB on {url}")
 
 
+def inject_faults(arguments: argparse.Namespace) -> None:
+    grid = load_grid(arguments.bundle)
+    state = build_initial_state(grid.neighbours, read_nodes(arguments.config))
+    schedule = FAULT_PLANS[arguments.scenario](
+        FaultPlanner(grid, state, arguments.duration, arguments.seed)
+    )
+    check_start_time(arguments.start_at)
+    FaultInjector(arguments.bundle, arguments.data_dir).run_schedule(
+        schedule.faults, arguments.start_at
+    )
+
+
 def main() -> None:
     arguments = parse_arguments()
     if arguments.command == "define":
@@ -120,7 +167,10 @@ def main() -> None:
     elif arguments.command == "generate":
         write_bundle_data(arguments.bundle, arguments.only_nodes)
     elif arguments.command == "status":
-        print_status(Cluster(arguments.cluster, []))
+        with join_overlay(arguments.cluster):
+            print_status(Cluster(arguments.cluster, []))
+    elif arguments.command == "inject":
+        inject_faults(arguments)
     else:
         print(
             format_summary(

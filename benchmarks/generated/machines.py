@@ -24,20 +24,25 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import Cluster
+from cluster import Cluster, raise_file_limit
+from full_size.aging import insert_latest_rows
 from full_size.grid import is_full_size
 from full_size.preparation import Machine, count_stored_rows, prepare_machine
 from machine_data import EXPORT_DIRECTORY, serve_machine_data
 from mesh import Mesh
+from node_processes import read_nodes, start_node, stop_nodes, write_manifest
+from overlay import (
+    LINK_PIPE,
+    format_host_address,
+    list_link_commands,
+    needs_overlay,
+    run_relay,
+    write_commands,
+)
 from reference import Record
 
 LOOPBACK = "127.0.0.1"
 PORTS_PER_NODE = 4
-
-
-def write_manifest(path: Path, nodes: list[Record]) -> None:
-    path.touch(0o600)
-    path.write_text(json.dumps({"nodes": nodes}))
 
 
 def is_loopback(host: str) -> bool:
@@ -65,19 +70,31 @@ def configure_cluster(
     stored_homes = list_stored_homes(binary, bundle, mesh.names)
     if is_full_size(bundle):
         parts = mesh.balance_parts(parts, count_stored_rows(bundle, stored_homes))
+    has_overlay = needs_overlay(topology)
     nodes: list[Record] = []
-    for host, indexes in zip(hosts, parts, strict=True):
+    for machine_index, (host, indexes) in enumerate(
+        zip(hosts, parts, strict=True), mesh.node_count
+    ):
+        machine_port = base_port + PORTS_PER_NODE * len(indexes)
+        machine_address = format_host_address(machine_index) if has_overlay else host
         for number, index in enumerate(indexes):
-            port = base_port + PORTS_PER_NODE * number
-            topology["nodes"][index]["address"] = f"{host}:{port + 1}"
-            nodes.append(
-                {
-                    "id": mesh.names[index],
-                    "host": host,
-                    "port": port,
-                    "homes": stored_homes[index],
-                    "machine_url": f"http://{host}:{base_port + PORTS_PER_NODE * len(indexes)}",
+            node: Record = {
+                "id": mesh.names[index],
+                "host": host,
+                "address": format_host_address(index) if has_overlay else host,
+                "port": base_port + PORTS_PER_NODE * number,
+                "homes": stored_homes[index],
+                "machine_url": f"http://{machine_address}:{machine_port}",
+            }
+            if has_overlay:
+                node |= {
+                    "host_index": index,
+                    "machine_host_index": machine_index,
+                    "relay_port": machine_port,
                 }
+            nodes.append(node)
+            topology["nodes"][index]["address"] = (
+                f"{node['address']}:{node['port'] + 1}"
             )
     config.mkdir(parents=True, exist_ok=True)
     (config / "topology.json").write_text(json.dumps(topology))
@@ -88,15 +105,11 @@ def configure_cluster(
     password = (config / "credentials/operator.password").read_text().strip()
     for node in nodes:
         node["dsn"] = (
-            f"postgresql://operator:{password}@{node['host']}:{node['port']}/cutwise"
+            f"postgresql://operator:{password}@{node['address']}:{node['port']}/cutwise"
         )
-        scheme = "http" if is_loopback(node["host"]) else "https"
-        node["metrics_url"] = f"{scheme}://{node['host']}:{node['port'] + 2}/metrics"
-    write_manifest(config / "cluster.json", sorted(nodes, key=lambda node: node["id"]))
-
-
-def read_nodes(config: Path) -> list[Record]:
-    return list(json.loads((config / "cluster.json").read_text())["nodes"])
+        scheme = "http" if is_loopback(node["address"]) else "https"
+        node["metrics_url"] = f"{scheme}://{node['address']}:{node['port'] + 2}/metrics"
+    write_manifest(config, sorted(nodes, key=lambda node: node["id"]))
 
 
 def list_host_nodes(config: Path, host: str) -> list[Record]:
@@ -137,6 +150,11 @@ def run_seed_command(
     binary: Path, config: Path, node: Record, fragment_directory: Path
 ) -> None:
     """`fragment_directory` has a directory for each home. The node's data_dir appears atomically."""
+    [homes] = list_stored_homes(binary, config, [node["id"]])
+    if homes != node["homes"]:
+        raise SystemExit(
+            f"{binary} stores {homes} on {node['id']}, but {config} says {node['homes']}; configure again"
+        )
     incomplete_directory = Path(node["data_dir"] + ".incomplete")
     shutil.rmtree(incomplete_directory, ignore_errors=True)
     with tempfile.TemporaryDirectory() as name:
@@ -165,6 +183,34 @@ def run_seed_command(
 
 
 @contextlib.contextmanager
+def emulate_links(
+    config: Path, nodes: list[Record], data_directory: Path
+) -> Iterator[list[list[str]]]:
+    """Yields the start of each node's command line, which selects its network namespace."""
+    machine = nodes[0]
+    if "host_index" not in machine:
+        yield [[] for _ in nodes]
+        return
+    hosts = [node["host_index"] for node in nodes]
+    address = (
+        machine["host"] if is_loopback(machine["host"]) else "0.0.0.0",
+        machine["relay_port"],
+    )
+    pipe_path = data_directory / LINK_PIPE
+    # Clients of this directory's cluster.json verify the nodes' certificates.
+    (data_directory / "credentials").unlink(missing_ok=True)
+    (data_directory / "credentials").symlink_to(config.resolve() / "credentials")
+    with run_relay(
+        read_nodes(config), [*hosts, machine["machine_host_index"]], address, pipe_path
+    ) as prefixes:
+        write_commands(
+            pipe_path,
+            list_link_commands(json.loads((config / "topology.json").read_text())),
+        )
+        yield [prefixes[host] for host in hosts]
+
+
+@contextlib.contextmanager
 def start_nodes(
     binary: Path,
     bundle: Path,
@@ -176,38 +222,39 @@ def start_nodes(
     """Yields the path of a cluster.json with the nodes of `host` and their process ids."""
     (data_directory / "cluster-logs").mkdir(parents=True, exist_ok=True)
     nodes = seed_nodes(binary, bundle, config, host, data_directory)
-    interface = host if is_loopback(host) else "0.0.0.0"
-    processes = []
-    try:
-        for node, core in zip(nodes, itertools.cycle(sorted(os.sched_getaffinity(0)))):
-            node["command"] = [
-                *(["taskset", "--cpu-list", str(core)] if binds_all_nodes else []),
-                str(binary.resolve()),
-                "node",
-                f"--id={node['id']}",
-                f"--topology={config.resolve() / 'topology.json'}",
-                f"--data-dir={node['data_dir']}",
-                f"--sql-listen={interface}:{node['port']}",
-                f"--mesh-listen={interface}:{node['port'] + 1}",
-                f"--http-listen={interface}:{node['port'] + 2}",
-                "--emulate-latency",
-            ]
-            with (data_directory / "cluster-logs" / f"{node['id']}.log").open(
-                "a"
-            ) as log:
-                processes.append(
-                    subprocess.Popen(node["command"], stdout=log, stderr=log)
-                )
-            node["pid"] = processes[-1].pid
-        write_manifest(data_directory / "cluster.json", nodes)
-        with serve_machine_data(data_directory, interface, nodes[0]["machine_url"]):
-            yield data_directory / "cluster.json"
-    finally:
-        (data_directory / "cluster.json").unlink(missing_ok=True)
-        for process in processes:
-            process.terminate()
-        for process in processes:
-            process.wait()
+    interface = host if is_loopback(nodes[0]["address"]) else "0.0.0.0"
+    cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
+    with emulate_links(config, nodes, data_directory) as prefixes:
+        try:
+            for node, prefix in zip(nodes, prefixes, strict=True):
+                node["command"] = [
+                    *prefix,
+                    *["taskset", "--cpu-list", str(next(cores))] * binds_all_nodes,
+                    str(binary.resolve()),
+                    "node",
+                    f"--id={node['id']}",
+                    f"--topology={config.resolve() / 'topology.json'}",
+                    f"--data-dir={node['data_dir']}",
+                    f"--sql-listen={interface}:{node['port']}",
+                    f"--mesh-listen={interface}:{node['port'] + 1}",
+                    f"--http-listen={interface}:{node['port'] + 2}",
+                    *["--emulate-latency"] * (not prefix),
+                ]
+                start_node(node, data_directory)
+            write_manifest(data_directory, nodes)
+            try:
+                if is_full_size(bundle):
+                    insert_latest_rows(bundle, data_directory)
+                with serve_machine_data(
+                    data_directory, interface, nodes[0]["machine_url"]
+                ):
+                    yield data_directory / "cluster.json"
+            finally:
+                # A restart after a fault has changed the pid.
+                nodes = read_nodes(data_directory)
+                (data_directory / "cluster.json").unlink()
+        finally:
+            stop_nodes(nodes)
 
 
 def start_local_nodes(
@@ -264,6 +311,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    raise_file_limit()
     binary, config = arguments.binary, arguments.config
     if arguments.command == "configure":
         configure_cluster(

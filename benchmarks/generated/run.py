@@ -27,10 +27,10 @@ from bundle import (
     write_data,
     write_definitions,
 )
-from cluster import Cluster
+from cluster import Cluster, raise_file_limit
 from full_size.expected import write_queries
 from full_size.grid import is_full_size
-from full_size.scenarios import SCENARIO_NAMES, ScenarioRunner
+from full_size.scenarios import DEFAULT_DURATION_SECONDS, SCENARIO_NAMES, ScenarioRunner
 from machines import start_local_nodes
 from measure import (
     Measurement,
@@ -39,6 +39,7 @@ from measure import (
     measure_alone,
     measure_schedule,
 )
+from overlay import join_overlay
 from reference import Record
 from report import (
     PHASE_TITLES,
@@ -92,7 +93,15 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument_group("full-size bundle, from full_grid.py").add_argument
     add("--scenario", nargs="+", choices=SCENARIO_NAMES, default=["first", "calm"])
     add(
-        "--duration", type=float, default=120, help="seconds of each scenario but first"
+        "--duration",
+        type=float,
+        default=DEFAULT_DURATION_SECONDS,
+        help="seconds of each scenario but first",
+    )
+    add(
+        "--start-at",
+        type=float,
+        help="with --cluster, the Unix time at which full_grid.py inject starts its faults",
     )
     add("--traces", type=int, default=8, help="of each scenario's slowest queries")
     add = parser.add_argument_group("cluster").add_argument
@@ -278,6 +287,7 @@ def run_full_size(
     cluster: Cluster, bundle: Path, arguments: argparse.Namespace
 ) -> bool:
     """Returns whether every scenario was without a miss."""
+    cluster.wait_for_machines()
     # The expected answers are merged while the nodes do their background work.
     merger = multiprocessing.Process(
         target=write_queries, args=(bundle, cluster.list_machine_urls()), daemon=True
@@ -294,6 +304,7 @@ def run_full_size(
 
 def main() -> None:
     arguments = parse_arguments()
+    raise_file_limit()
     # Unwinding stops the cluster.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     bundle = arguments.bundle or prepare_bundle(arguments)
@@ -313,6 +324,8 @@ def main() -> None:
                 arguments.bind_all,
             )
         )
+        if arguments.cluster:
+            stack.enter_context(join_overlay(manifest_path))
         cluster = Cluster(manifest_path, arguments.set, arguments.timeout)
         if is_full_size(bundle):
             sys.exit(not run_full_size(cluster, bundle, arguments))

@@ -2,16 +2,21 @@
 
 import json
 from collections import defaultdict
+from dataclasses import replace
 from fractions import Fraction
 from random import Random
 
 import duckdb
 import numpy as np
+import pyarrow as pa
 import pytest
 from answers import is_expected_answer
+from full_size.availability import Availability, Fault, MeshState
 from full_size.expected import write_queries
+from full_size.faults import FAULT_PLANS, FaultPlanner
 from full_size.fragments import list_node_tables, write_fragment
 from full_size.grid import GridOptions, define_grid, load_grid
+from full_size.history import HISTORY_TABLES, generate_fragment
 from full_size.partials import (
     PARTIALS_FILE,
     compute_partials,
@@ -209,3 +214,68 @@ def test_balancing_keeps_part_sizes(tmp_path):
     )
     assert list(map(len, parts)) == [6, 6]
     assert max(weights[part].sum() for part in parts) <= 1.1 * weights.sum() / 2
+
+
+def test_inserted_rows_complete_the_seeded_rows(bundle, tmp_path):
+    write_ring(tmp_path, OPTIONS.node_count)
+    define_grid(tmp_path, replace(OPTIONS, inserted_hours=30))
+    for table in HISTORY_TABLES:
+        seeded, inserted, whole = (
+            pa.concat_tables(generate_fragment(load_grid(path), table, 1, is_inserted))
+            for path, is_inserted in (
+                (tmp_path, False),
+                (tmp_path, True),
+                (bundle, False),
+            )
+        )
+        assert 0.08 < len(inserted) / len(whole) < 0.1
+        assert pa.concat_tables([seeded, inserted]).equals(whole)
+
+
+def create_ring_state():
+    """Each of six homes has its two neighbours as candidates."""
+    links = [(node, node + 1) for node in range(5)] + [(0, 5)]
+    return MeshState(
+        links, [[node, (node - 1) % 6, (node + 1) % 6] for node in range(6)]
+    )
+
+
+def test_a_copy_that_missed_writes_makes_no_query_answerable():
+    faults = [
+        Fault(10, 2, "off"),
+        Fault(20, 3, "off"),
+        Fault(30, 4, "off"),
+        Fault(40, 2, "up"),
+        Fault(50, 4, "up"),
+    ]
+    availability = Availability(create_ring_state(), faults)
+
+    def is_answerable(offset, seconds=1, nodes=None):
+        return availability.is_answerable(
+            0, {"offset_seconds": offset, "required_nodes": nodes}, seconds
+        )
+
+    assert is_answerable(25)
+    assert not is_answerable(25, seconds=6)
+    assert is_answerable(35, nodes=[0, 1, 2, 4, 5])
+    # Node 2 has returned, but node 3 wrote to node 4 alone while it was off.
+    assert not is_answerable(47)
+    assert not is_answerable(52)
+    assert is_answerable(56)
+    write = {"offset_seconds": 35, "row_count": 1}
+    assert [availability.is_answerable(node, write, 1) for node in (0, 3)] == [
+        True,
+        False,
+    ]
+
+
+@pytest.mark.parametrize("name", FAULT_PLANS)
+def test_fault_schedules_repeat_and_end_repaired(bundle, name):
+    first, second = (
+        FAULT_PLANS[name](FaultPlanner(load_grid(bundle), create_ring_state(), 40, 3))
+        for _ in range(2)
+    )
+    assert first == second
+    offsets = [fault.offset_seconds for fault in first.faults]
+    assert offsets and offsets == sorted(offsets)
+    assert set({target: state for _, target, state in first.faults}.values()) == {"up"}

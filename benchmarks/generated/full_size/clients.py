@@ -3,6 +3,7 @@
 import contextlib
 import json
 import multiprocessing
+import select
 import signal
 import threading
 import time
@@ -18,21 +19,31 @@ from cluster import Cluster
 from measure import Measurement, add_log_entry, check_result, submit_query
 from reference import Record
 
+from full_size.queries import CLASS_TITLES
+
 # Statements in the order of their offset_seconds.
 Schedule = Callable[[], Iterable[Record]]
 
 MAX_THREAD_COUNT = 4096
 # A statement takes its connection this long before its scheduled instant.
 CONNECTION_LEAD_SECONDS = 0.5
-OMITTED_FIELDS = ("expected", "expected_digest", "ordered", "tolerance")
-FREQUENT_CLASSES = ("write", "panel")
+OMITTED_FIELDS = (
+    "expected",
+    "expected_digest",
+    "ordered",
+    "tolerance",
+    "required_nodes",
+)
+RETRY_DELAY_SECONDS = 2
+# A write with another SQLSTATE changed nothing. None is a lost connection.
+UNKNOWN_OUTCOMES = ("40003", "None")
 
 
 def append_measurement(path: Path, measurement: Measurement) -> None:
     """One write in append mode, so that processes can share `path`."""
     omitted = set(OMITTED_FIELDS)
     if (
-        measurement.query["class"] in FREQUENT_CLASSES
+        measurement.query["class"] not in CLASS_TITLES
         and measurement.outcome != "WRONG"
     ):
         omitted.add("sql")
@@ -55,51 +66,79 @@ def read_measurements(path: Path) -> list[Measurement]:
     return [Measurement(**json.loads(line)) for line in lines]
 
 
+def is_idle(connection: psycopg.Connection) -> bool:
+    """A connection to a node that has stopped is readable."""
+    poller = select.poll()
+    poller.register(connection.fileno(), select.POLLIN)
+    return not poller.poll(0)
+
+
 class Client:
     """Gives every statement a connection of its own, so that none waits for an earlier one."""
 
-    def __init__(self, cluster: Cluster, output_path: Path, start_time: float) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        output_path: Path,
+        start_time: float,
+        describe: Callable[[Measurement], Record],
+    ) -> None:
+        """`describe` returns further fields for the record of a finished statement."""
         self.cluster, self.output_path, self.start_time = (
             cluster,
             output_path,
             start_time,
         )
+        self.describe = describe
         self.idle_connections: dict[str, list[psycopg.Connection]] = defaultdict(list)
         self.deferred_checks: list[Callable[[], None]] = []
 
     def acquire_connection(self, node: str) -> psycopg.Connection:
         with contextlib.suppress(IndexError):
-            return self.idle_connections[node].pop()
+            while not is_idle(connection := self.idle_connections[node].pop()):
+                connection.close()
+            return connection
         connection = self.cluster.connect_to_node(node)
         connection.prepare_threshold = None
         return connection
 
-    def run_statement(self, query: Record) -> None:
+    def submit_statement(
+        self, query: Record
+    ) -> tuple[psycopg.Cursor | psycopg.Error, Measurement]:
+        """The measurement has no outcome yet."""
         scheduled_time = self.start_time + query["offset_seconds"]
         try:
             connection = self.acquire_connection(query["node"])
         except psycopg.Error as error:
-            seconds = max(0, time.monotonic() - scheduled_time)
-            append_measurement(
-                self.output_path, Measurement(query, f"08001: {error}", seconds)
+            failure = psycopg.errors.SqlclientUnableToEstablishSqlconnection(str(error))
+            return failure, Measurement(
+                query, "", max(0, time.monotonic() - scheduled_time)
             )
-            return
         result, seconds = submit_query(connection, query, scheduled_time)
-        entry = Measurement(query, "", seconds)
-        if query["class"] not in FREQUENT_CLASSES:
-            query["query_id"] = add_log_entry(connection, entry)
-        if connection.closed:
-            # The node has stopped, so its other connections are lost too.
-            self.idle_connections[query["node"]] = []
-        else:
+        measurement = Measurement(query, "", seconds)
+        if query["class"] in CLASS_TITLES:
+            query["query_id"] = add_log_entry(connection, measurement)
+        if not connection.closed:
             self.idle_connections[query["node"]].append(connection)
+        return result, measurement
+
+    def run_statement(self, query: Record) -> None:
+        result, entry = self.submit_statement(query)
+        while (
+            isinstance(result, psycopg.Error)
+            and not str(result.sqlstate).startswith(UNKNOWN_OUTCOMES)
+            and entry.elapsed_seconds < query.get("retry_seconds", 0)
+        ):
+            time.sleep(RETRY_DELAY_SECONDS)
+            result, entry = self.submit_statement(query)
 
         def record_outcome() -> None:
-            measurement = check_result(query, result, seconds)
+            measurement = check_result(query, result, entry.elapsed_seconds)
             measurement.rounds, measurement.attempt_count = (
                 entry.rounds,
                 entry.attempt_count,
             )
+            measurement.query = query | self.describe(measurement)
             append_measurement(self.output_path, measurement)
 
         # Checking a large result holds the interpreter's lock, which would delay other statements.

@@ -3,7 +3,6 @@
 import io
 import json
 import re
-import sys
 import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
@@ -26,23 +25,15 @@ from full_size.queries import Variant, list_variants
 
 SUM_ROOFLINE_NS = 1.2
 DOWNLOAD_THREAD_COUNT = 16
-DOWNLOAD_TIMEOUT_SECONDS = 900
-SOCKET_TIMEOUT_SECONDS = 30
+SOCKET_TIMEOUT_SECONDS = 60
 
 
-def download_archive(url: str, deadline: float) -> zipfile.ZipFile:
-    """Waits until `url` exists."""
-    while True:
-        try:
-            return zipfile.ZipFile(
-                io.BytesIO(download_file(url, SOCKET_TIMEOUT_SECONDS))
-            )
-        except OSError as error:
-            if time.monotonic() > deadline:
-                sys.exit(
-                    f"cannot download {url} within {DOWNLOAD_TIMEOUT_SECONDS} s: {error}"
-                )
-            time.sleep(1)
+def download_archive(machine_url: str) -> zipfile.ZipFile:
+    return zipfile.ZipFile(
+        io.BytesIO(
+            download_file(f"{machine_url}/{PARTIALS_FILE}", SOCKET_TIMEOUT_SECONDS)
+        )
+    )
 
 
 def load_assets(grid: Grid) -> duckdb.DuckDBPyConnection:
@@ -152,14 +143,8 @@ def write_queries(bundle: Path, machine_urls: list[str]) -> None:
         for variant in variants
         if variant.query_class == "marginal"
     }
-    deadline = time.monotonic() + DOWNLOAD_TIMEOUT_SECONDS
     with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as threads:
-        archives = list(
-            threads.map(
-                lambda url: download_archive(f"{url}/{PARTIALS_FILE}", deadline),
-                machine_urls,
-            )
-        )
+        archives = list(threads.map(download_archive, machine_urls))
     lines = []
     for variant in variants:
         expected, cut_bytes = (

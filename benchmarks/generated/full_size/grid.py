@@ -28,6 +28,7 @@ METERS_PER_SECTION = 5
 MOVED_KEY_PERCENT = 2
 MAX_REGION_COUNT = 8
 CONTROL_CENTRE_COUNT = 3
+CELLULAR_PERCENT, SATELLITE_PERCENT = 27, 3
 # The relative event rates of sections and switches.
 ACTIVITY_LEVELS = np.array([1] * 8 + [2] * 6 + [4] * 4 + [8, 24])
 
@@ -41,7 +42,9 @@ class GridOptions:
     model_row_count: int = 2_000_000
     week_count: int = 52
     variable_names: str = "structured"
+    links: str = "calm"
     inserted_hours: int = 0
+    insertion_row_count: int = 30
     variant_factor: float = 1
 
 
@@ -186,6 +189,29 @@ def divide_into_regions(mesh: Mesh, region_count: int) -> tuple[list[int], list[
     return [regions[node] for node in nodes], [suppliers[node] for node in nodes]
 
 
+def draw_link_qualities(path: Path, options: GridOptions) -> None:
+    """Rewrites the topology at `path`. The nodes ignore jitter_ms and loss_percent, which the relay applies."""
+    topology, random = (
+        json.loads(path.read_text()),
+        np.random.default_rng([options.seed, 12]),
+    )
+    links = topology["links"]
+    for rank, index in enumerate(random.permutation(len(links))):
+        percent = 100 * rank / len(links) if options.links == "real" else 100
+        links[index]["loss_percent"] = 0
+        if percent < SATELLITE_PERCENT:
+            links[index] |= {"latency_ms": 25, "loss_percent": 1}
+        elif percent < SATELLITE_PERCENT + CELLULAR_PERCENT:
+            rate = 10_000 * int(random.integers(50, 201))
+            links[index] |= {
+                "latency_ms": 40,
+                "jitter_ms": 20,
+                "bandwidth_bps": rate,
+                "loss_percent": 0.5,
+            }
+    path.write_text(json.dumps(topology))
+
+
 def define_grid(bundle: Path, options: GridOptions) -> None:
     """Adds schema.sql and DEFINITION_FILE to a bundle with a topology.json."""
     mesh = Mesh(bundle / "topology.json")
@@ -223,4 +249,6 @@ def define_grid(bundle: Path, options: GridOptions) -> None:
         "regions": regions,
         "suppliers": suppliers,
     }
+    if options.links != "calm":
+        draw_link_qualities(bundle / "topology.json", options)
     (bundle / DEFINITION_FILE).write_text(json.dumps(definition))

@@ -5,8 +5,10 @@ import contextlib
 import itertools
 import json
 import math
+import multiprocessing
 import tempfile
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -18,23 +20,29 @@ from measure import Measurement, fetch_trace, measure_alone
 from reference import Record
 from writes import get_default_write_rate
 
+from full_size.availability import Availability, build_initial_state
 from full_size.clients import (
+    UNKNOWN_OUTCOMES,
     Client,
     Schedule,
     append_measurement,
     read_measurements,
     run_clients,
 )
-from full_size.grid import HISTORY_END, load_grid
+from full_size.faults import FAULT_PLANS, FaultPlanner, FaultSchedule
+from full_size.grid import HISTORY_END, Grid, load_grid
+from full_size.injection import FaultInjector, check_start_time
 from full_size.schedules import (
     PANEL_LEAD_SECONDS,
     SCREEN_COUNT,
     group_by_shape,
+    schedule_loads,
     schedule_panels,
     schedule_queries,
     schedule_writes,
 )
 from full_size.summary import format_progress, format_summary, list_misses
+from full_size.writes import TABLE_WEIGHTS
 
 TIME_COLUMNS = {
     "readings": "read_at",
@@ -43,8 +51,9 @@ TIME_COLUMNS = {
 }
 WRITES_PER_SECOND_PER_PROCESS = 200
 QUERY_PROCESS_COUNT, SCREEN_PROCESS_COUNT = 2, 4
-# An error with another SQLSTATE means that the write changed nothing. None is a lost connection.
-UNKNOWN_OUTCOMES = ("40003", "None")
+DEFAULT_DURATION_SECONDS = 120
+STORM_FAULT_RATE_FACTOR = 25
+RECOVERY_TIMEOUT_SECONDS = 120
 
 
 @dataclass(frozen=True)
@@ -61,8 +70,30 @@ SCENARIOS = {
     "calm": Scenario(30),
     "peak": Scenario(300, has_peak_writes=True),
     "screens": Scenario(300, has_peak_writes=True, has_screens=True),
+    "storm": Scenario(300, has_peak_writes=True, has_screens=True),
+    "restoration": Scenario(300, has_peak_writes=True),
 }
+SCENARIOS |= {name: Scenario(30) for name in FAULT_PLANS if name not in SCENARIOS}
 SCENARIO_NAMES = tuple(SCENARIOS)
+
+
+def describe_statement(
+    grid: Grid, faults: FaultSchedule, availability: Availability, item: Measurement
+) -> Record:
+    if not faults.faults:
+        return {}
+    titles = [
+        title
+        for start, title in faults.sections.items()
+        if start <= item.query["offset_seconds"]
+    ]
+    node = grid.names.index(item.query["node"])
+    return {
+        "section": titles[-1] if titles else "",
+        # A load is repeated until it succeeds.
+        "is_answerable": item.query["class"] == "load"
+        or availability.is_answerable(node, item.query, item.elapsed_seconds),
+    }
 
 
 class ScenarioRunner:
@@ -70,6 +101,7 @@ class ScenarioRunner:
         self, cluster: Cluster, bundle: Path, arguments: argparse.Namespace
     ) -> None:
         self.cluster, self.grid, self.arguments = cluster, load_grid(bundle), arguments
+        self.bundle = bundle
         self.output_directory = arguments.output or Path(
             tempfile.mkdtemp(prefix="cutwise-results-")
         )
@@ -90,7 +122,20 @@ class ScenarioRunner:
                 f"--only {' '.join(arguments.only)} names no query, shape or class"
             )
 
-    def list_write_schedules(self, scenario: Scenario) -> list[Schedule]:
+    def divide_writes(
+        self, nodes: list[int], rate: float, table: str | None = None
+    ) -> list[Schedule]:
+        count = min(len(nodes), math.ceil(rate / WRITES_PER_SECOND_PER_PROCESS))
+        return [
+            partial(
+                schedule_writes, self.grid, nodes[index::count], rate / count, table
+            )
+            for index in range(count)
+        ]
+
+    def list_write_schedules(
+        self, scenario: Scenario, storm_nodes: list[int]
+    ) -> list[Schedule]:
         nodes = list(range(len(self.grid.names)))
         rate = self.arguments.write_rate
         if rate is None:
@@ -99,17 +144,19 @@ class ScenarioRunner:
                 if scenario.has_peak_writes
                 else get_default_write_rate(len(nodes))
             )
-        count = min(len(nodes), math.ceil(rate / WRITES_PER_SECOND_PER_PROCESS))
-        return [
-            partial(schedule_writes, self.grid, nodes[index::count], rate / count)
-            for index in range(count)
-        ]
+        fault_rate = (
+            rate / len(nodes) * TABLE_WEIGHTS["faults"] / sum(TABLE_WEIGHTS.values())
+        )
+        storm_rate = (STORM_FAULT_RATE_FACTOR - 1) * fault_rate * len(storm_nodes)
+        return self.divide_writes(nodes, rate) + self.divide_writes(
+            storm_nodes, storm_rate, "faults"
+        )
 
-    def list_query_schedules(self, name: str) -> list[Schedule]:
-        scenario, duration = SCENARIOS[name], self.arguments.duration
+    def list_query_schedules(self, name: str, duration: float) -> list[Schedule]:
+        scenario = SCENARIOS[name]
         if not scenario.queries_per_minute:
             return []
-        seed = len(SCENARIOS) * self.arguments.seed + SCENARIO_NAMES.index(name)
+        seed = 100 * self.arguments.seed + SCENARIO_NAMES.index(name)
         queries = schedule_queries(
             self.queries, scenario.queries_per_minute, duration, seed, Random()
         )
@@ -167,7 +214,7 @@ class ScenarioRunner:
         writes = [
             (item.outcome, item.query["row_count"])
             for item in measurements
-            if item.query["class"] == "write" and item.query["shape"] in TIME_COLUMNS
+            if "row_count" in item.query and item.query["shape"] in TIME_COLUMNS
         ]
         low = sum(count for outcome, count in writes if outcome == "exact")
         high = low + sum(
@@ -210,6 +257,14 @@ class ScenarioRunner:
             append_measurement(temporary_path, item)
         temporary_path.rename(output_path)
 
+    def wait_for_recovery(self, repair_time: float) -> str:
+        centre = self.grid.names[self.grid.control_centres[0]]
+        while (
+            cause := self.cluster.find_unready_cause(centre)
+        ) and time.monotonic() < repair_time + RECOVERY_TIMEOUT_SECONDS:
+            time.sleep(1)
+        return f"{time.monotonic() - repair_time:.0f} s after all repairs, {centre} says: {cause or 'every fragment is readable'}"
+
     def choose_output_path(self, name: str) -> Path:
         """A repeated scenario keeps the earlier results."""
         paths = (
@@ -218,24 +273,73 @@ class ScenarioRunner:
         )
         return next(path for path in paths if not path.exists())
 
+    @contextlib.contextmanager
+    def inject_faults(self, schedule: FaultSchedule) -> Iterator[float]:
+        """Yields the monotonic time of offset 0. Other machines inject their faults by themselves."""
+        start_time = time.time() + PANEL_LEAD_SECONDS
+        injector = None
+        if schedule.faults and self.arguments.cluster:
+            if self.arguments.start_at is None:
+                raise SystemExit(
+                    "with --cluster, faults need the --start-at of full_grid.py inject"
+                )
+            check_start_time(start_time := self.arguments.start_at)
+        elif schedule.faults:
+            target = FaultInjector(self.bundle, self.cluster.directory).run_schedule
+            injector = multiprocessing.Process(
+                target=target, args=(schedule.faults, start_time)
+            )
+            injector.start()
+        try:
+            yield start_time - time.time() + time.monotonic()
+            if schedule.faults:
+                time.sleep(
+                    max(0, start_time + schedule.duration_seconds + 1 - time.time())
+                )
+        finally:
+            if injector:
+                injector.terminate()
+                injector.join()
+
     def run_scenario(self, name: str) -> bool:
         """Returns whether there was no miss."""
         scenario, output_path = SCENARIOS[name], self.choose_output_path(name)
         print(f"\n# {name}: writing {output_path}", flush=True)
+        state = build_initial_state(self.grid.neighbours, self.cluster.nodes.values())
+        faults = FaultSchedule([], self.arguments.duration)
+        if name in FAULT_PLANS:
+            faults = FAULT_PLANS[name](
+                FaultPlanner(
+                    self.grid, state, self.arguments.duration, self.arguments.seed
+                )
+            )
+        describe = partial(
+            describe_statement, self.grid, faults, Availability(state, faults.faults)
+        )
         # No query may precede the first runs.
         initial_count = (
             self.count_written_rows() if scenario.queries_per_minute else None
         )
-        query_schedules = self.list_query_schedules(name)
-        client = Client(
-            self.cluster, output_path, time.monotonic() + PANEL_LEAD_SECONDS
+        schedules = self.list_query_schedules(name, faults.duration_seconds)
+        schedules += [partial(schedule_loads, self.grid, faults.load_offsets)] * bool(
+            faults.load_offsets
         )
-        with (
-            run_clients(client, self.list_write_schedules(scenario), is_finite=False),
-            run_clients(client, query_schedules, is_finite=True),
-        ):
-            if not scenario.queries_per_minute:
-                self.run_first_runs(output_path, client.start_time)
+        with self.inject_faults(faults) as start_time:
+            client = Client(self.cluster, output_path, start_time, describe)
+            with (
+                run_clients(
+                    client,
+                    self.list_write_schedules(scenario, faults.storm_nodes),
+                    is_finite=False,
+                ),
+                run_clients(client, schedules, is_finite=True),
+            ):
+                if not scenario.queries_per_minute:
+                    self.run_first_runs(output_path, start_time)
+        if faults.faults:
+            print(
+                self.wait_for_recovery(start_time + faults.duration_seconds), flush=True
+            )
         measurements = read_measurements(output_path)
         if initial_count is not None:
             measurements.append(self.check_written_rows(initial_count, measurements))

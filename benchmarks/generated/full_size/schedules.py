@@ -9,8 +9,9 @@ from random import Random
 
 from reference import Record
 
+from full_size.availability import STARTUP_SECONDS
 from full_size.grid import Grid
-from full_size.writes import draw_write
+from full_size.writes import draw_missed_readings, draw_write
 
 CLASS_PERCENTAGES = {
     "recent": 60,
@@ -24,6 +25,7 @@ REFRESH_INTERVAL_SECONDS = 5
 # Connecting all panels takes a few seconds.
 PANEL_LEAD_SECONDS = 3
 MICROSECONDS_PER_MILLISECOND = 1000
+MISSED_HOUR_COUNT, LOAD_RETRY_SECONDS = 4, 120
 
 
 def shift_timestamps(query: Record, microseconds: int) -> Record:
@@ -144,3 +146,14 @@ def schedule_writes(
         yield draw_write(grid, random, node, table) | {
             "offset_seconds": round((index + phase) / per_second, 4)
         }
+
+
+def schedule_loads(grid: Grid, restart_offsets: dict[int, float]) -> Iterator[Record]:
+    """A restarted node gets the readings that it has missed. A refused statement is repeated."""
+    random = Random(0)
+    for node in sorted(restart_offsets, key=restart_offsets.__getitem__):
+        for hours_ago in range(MISSED_HOUR_COUNT, 0, -1):
+            yield draw_missed_readings(grid, random, node, hours_ago) | {
+                "offset_seconds": restart_offsets[node] + STARTUP_SECONDS,
+                "retry_seconds": LOAD_RETRY_SECONDS,
+            }

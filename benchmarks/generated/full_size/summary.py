@@ -1,18 +1,20 @@
 """Formats a scenario's measurements as Markdown tables."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
 from measure import Measurement
 from report import get_percentile
 
+from full_size.faults import BASELINE_SECTION, STORM_SECTION
 from full_size.queries import CLASS_TITLES
 
 SHORT_LIMIT_SECONDS = 1
+REFUSAL_SECONDS, STORM_SLACK_SECONDS, STORM_FACTOR = 11, 3, 1.5
 MAX_LISTED_QUERY_COUNT = 80
 SLOWEST_QUERY_COUNT = 12
-MAX_LISTED_MISS_COUNT = 20
+MAX_LISTED_SHAPE_COUNT = 5
 TRACE_PHASES = ("arrived", "pinned", "computed", "finished")
 BUSY_SHARES = ("computing", "sending", "disk")
 MIN_LISTED_SHARE = 0.02
@@ -86,7 +88,11 @@ def list_class_rows(measurements: list[Measurement]) -> Iterator[list[str]]:
     groups["Exact repeats"] = [
         item for item in answerable if item.query.get("is_repeat")
     ]
-    for name, title in (("panel", "Panels"), ("write", "Writes")):
+    for name, title in (
+        ("panel", "Panels"),
+        ("write", "Writes"),
+        ("load", "Loads, with retries"),
+    ):
         groups[title] = [item for item in answerable if item.query["class"] == name]
     return (format_class_row(title, items) for title, items in groups.items() if items)
 
@@ -132,19 +138,100 @@ def format_query_row(item: Measurement) -> list[str]:
 
 
 def format_misses(misses: list[Measurement]) -> Iterator[str]:
-    counts = Counter(
-        (item.outcome[:5], item.query["class"], item.query["shape"]) for item in misses
+    groups = defaultdict(list)
+    for item in misses:
+        groups[item.outcome[:5], item.query["class"]].append(item)
+    for (outcome, query_class), items in sorted(groups.items(), reverse=True):
+        shapes = [
+            shape
+            for shape, _ in Counter(item.query["shape"] for item in items).most_common()
+        ]
+        names = ", ".join(
+            shapes if outcome == "WRONG" else shapes[:MAX_LISTED_SHAPE_COUNT]
+        )
+        message = " ".join(items[0].outcome.split())[:300]
+        yield f"- {len(items)} of class {query_class} ({names}), such as on {items[0].query['node']}: {message}"
+
+
+def format_unanswerable(measurements: list[Measurement]) -> Iterator[str]:
+    for kind, is_write in (("queries", False), ("writes", True)):
+        items = [
+            item
+            for item in measurements
+            if not item.query.get("is_answerable", True)
+            and ("row_count" in item.query) == is_write
+        ]
+        times = [
+            item.elapsed_seconds
+            for item in items
+            if item.outcome not in ("exact", "WRONG")
+        ]
+        if items:
+            yield (
+                f"{len(items)} further {kind} were not answerable throughout. Of those, {len(times)} failed, "
+                f"{sum(seconds > REFUSAL_SECONDS for seconds in times)} after over {REFUSAL_SECONDS} s, "
+                f"and the last after {max(times, default=0):.1f} s."
+            )
+
+
+def compare_with_baseline(measurements: list[Measurement]) -> Iterator[str]:
+    """A query's baseline is the median time of its shape in BASELINE_SECTION."""
+    sections: dict[str, dict[tuple[str, str], list[float]]] = defaultdict(
+        lambda: defaultdict(list)
     )
-    examples = {
-        (item.outcome[:5], item.query["class"], item.query["shape"]): item
-        for item in misses
-    }
-    for key in sorted(counts, key=lambda key: (key[0] != "WRONG", -counts[key]))[
-        :MAX_LISTED_MISS_COUNT
-    ]:
-        item = examples[key]
-        message = " ".join(item.outcome.split())[:300]
-        yield f"- {counts[key]} of {key[1]} `{key[2]}`, such as on {item.query['node']}: {message}"
+    for item in measurements:
+        if (
+            "section" in item.query
+            and item.query["is_answerable"]
+            and "row_count" not in item.query
+        ):
+            sections[item.query["section"]][
+                item.query["class"], item.query["shape"]
+            ].append(item.get_latency())
+    for kind, classes in (("ad-hoc queries", CLASS_TITLES), ("panels", ["panel"])):
+        storm = {
+            key: times
+            for key, times in sections[STORM_SECTION].items()
+            if key[0] in classes
+        }
+        medians = {
+            key: get_percentile(sections[BASELINE_SECTION][key] or [math.inf], 0.5)
+            for key in storm
+        }
+        outcomes = [
+            seconds <= STORM_SLACK_SECONDS + STORM_FACTOR * medians[key]
+            for key, times in storm.items()
+            if math.isfinite(medians[key])
+            for seconds in times
+        ]
+        if storm:
+            yield (
+                f"Of {sum(map(len, storm.values()))} answerable {kind} in the storm, {len(outcomes)} have a baseline on the "
+                f"damaged mesh, and {sum(outcomes)} finished within {STORM_SLACK_SECONDS} s plus {STORM_FACTOR} times that."
+            )
+
+
+def format_sections(measurements: list[Measurement]) -> Iterator[str]:
+    sections = defaultdict(list)
+    for item in sorted(
+        measurements, key=lambda item: item.query.get("offset_seconds", 0)
+    ):
+        if item.query["class"] != "check":
+            sections[item.query.get("section") or "Class"].append(item)
+    for title, items in sections.items():
+        header = [
+            title,
+            "Count",
+            "Misses",
+            "p50",
+            "p90",
+            "p99",
+            "Slowest",
+            "Median limit",
+            "Time over limit: p50, max",
+        ]
+        yield format_table(header, list_class_rows(items))
+        yield from format_unanswerable(items)
 
 
 def format_summary(measurements: list[Measurement]) -> str:
@@ -173,20 +260,8 @@ def format_summary(measurements: list[Measurement]) -> str:
             ],
             map(format_query_row, queries),
         ),
-        format_table(
-            [
-                "Class",
-                "Count",
-                "Misses",
-                "p50",
-                "p90",
-                "p99",
-                "Slowest",
-                "Median limit",
-                "Time over limit: p50, max",
-            ],
-            list_class_rows(measurements),
-        ),
+        *format_sections(measurements),
+        *compare_with_baseline(measurements),
         f"Wrong answers: {wrong_count}. Other misses: {len(misses) - wrong_count}.",
         "\n".join(format_misses(misses)),
     ]

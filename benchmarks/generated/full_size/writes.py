@@ -71,6 +71,23 @@ def draw_ids(grid: Grid, random: Random, table: str, node: int) -> list[int]:
     return list(ids)
 
 
+def draw_row(
+    random: Random, table: str, key: int | str, time: datetime
+) -> tuple[Any, ...]:
+    bits = random.getrandbits(24)
+    if table == "readings":
+        return key, time, bits % 2000 / 1000, (2270 + (bits >> 17)) / 10, 0
+    if table == "faults":
+        return (
+            key,
+            time,
+            1 + (bits >> 22),
+            CAUSES[bits % len(CAUSES)],
+            40 * (bits % 64 + 2),
+        )
+    return key, time, bits % 2 == 0, bits % 7 > 0
+
+
 def draw_write(
     grid: Grid, random: Random, node: int, table: str | None = None
 ) -> Record:
@@ -105,21 +122,21 @@ def draw_write(
         if table == "switch_states"
         else ids
     )
-    rows: list[tuple[Any, ...]] = []
-    for key, time in zip(keys, times, strict=True):
-        bits = random.getrandbits(24)
-        if table == "readings":
-            rows.append((key, time, bits % 2000 / 1000, (2270 + (bits >> 17)) / 10, 0))
-        elif table == "faults":
-            rows.append(
-                (
-                    key,
-                    time,
-                    1 + (bits >> 22),
-                    CAUSES[bits % len(CAUSES)],
-                    40 * (bits % 64 + 2),
-                )
-            )
-        else:
-            rows.append((key, time, bits % 2 == 0, bits % 7 > 0))
+    rows = [
+        draw_row(random, table, key, time)
+        for key, time in zip(keys, times, strict=True)
+    ]
     return build_write(grid, node, table, rows)
+
+
+def draw_missed_readings(
+    grid: Grid, random: Random, node: int, hours_ago: int
+) -> Record:
+    """One reading of each meter of `node`."""
+    time = datetime.now(UTC).replace(
+        tzinfo=None, minute=0, second=0, microsecond=0
+    ) - timedelta(hours=hours_ago)
+    ids = get_node_ids(grid, "readings", node).tolist()
+    return build_write(
+        grid, node, "readings", [draw_row(random, "readings", key, time) for key in ids]
+    ) | {"class": "load"}

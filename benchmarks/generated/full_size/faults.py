@@ -1,0 +1,186 @@
+"""Seeded schedules of faults. The driver and every machine compute the same one."""
+
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from random import Random
+
+import networkx
+
+from full_size.availability import Fault, Link, MeshState
+from full_size.grid import Grid
+
+AREA_FRACTION = 1 / 3
+DOWN_LINK_FRACTION, DOWN_NODE_FRACTION = 0.2, 0.05
+NODE_CHANGE_INTERVAL_SECONDS = 10
+DAMAGE_SECONDS, SETTLING_SECONDS = 5, 30
+# In this last part of a storm, faults may cut off all copies of a fragment.
+UNRESTRICTED_FRACTION = 0.25
+BLACKOUT_SECONDS, RESTART_SECONDS, RECOVERY_SECONDS = 20, 60, 120
+LINK_FAULT_STATES = ("silent", "reset")
+BASELINE_SECTION, STORM_SECTION = "Damaged mesh", "Storm"
+
+
+@dataclass
+class FaultSchedule:
+    faults: list[Fault]
+    duration_seconds: float
+    # The title of each part of the report, by its start.
+    sections: dict[float, str] = field(default_factory=dict)
+    # Nodes that write faults at the storm's rate.
+    storm_nodes: list[int] = field(default_factory=list)
+    # When nodes load the readings that they have missed.
+    load_offsets: dict[int, float] = field(default_factory=dict)
+
+
+class FaultPlanner:
+    """No fault stops a control centre."""
+
+    def __init__(
+        self, grid: Grid, initial_state: MeshState, duration_seconds: float, seed: int
+    ) -> None:
+        self.grid, self.state, self.duration = grid, initial_state, duration_seconds
+        self.random = Random(seed)
+        self.graph = networkx.Graph(initial_state.links)
+        self.faults: list[Fault] = []
+        self.nodes = [
+            node for node in range(len(grid.names)) if node not in grid.control_centres
+        ]
+
+    def add_fault(self, offset: float, target: int | Link, state: str) -> None:
+        self.faults.append(Fault(offset, target, state))
+        self.state = self.state.apply_fault(target, state)
+
+    def break_target(
+        self,
+        offset: float,
+        targets: list[int] | list[Link],
+        state: str = "",
+        keeps_copies: bool = True,
+    ) -> int | Link | None:
+        """With `keeps_copies`, every control centre still reaches a current copy of every fragment."""
+        choices: list[int | Link] = [
+            target for target in targets if target not in self.state.down_targets
+        ]
+        self.random.shuffle(choices)
+        for target in choices:
+            after = self.state.apply_fault(target, "off")
+            if not keeps_copies or all(
+                after.is_readable(centre, None) for centre in self.grid.control_centres
+            ):
+                default_state = (
+                    "off"
+                    if isinstance(target, int)
+                    else self.random.choice(LINK_FAULT_STATES)
+                )
+                self.add_fault(offset, target, state or default_state)
+                return target
+        return None
+
+    def repair_target(self, offset: float, targets: list[int] | list[Link]) -> None:
+        if choices := [
+            target for target in targets if target in self.state.down_targets
+        ]:
+            self.add_fault(offset, self.random.choice(choices), "up")
+
+    def draw_area(self) -> tuple[list[int], list[Link]]:
+        """Returns the nodes and links of a connected third of the grid."""
+        order = networkx.bfs_tree(self.graph, self.random.choice(self.nodes))
+        area = set(
+            itertools.islice(order, max(2, round(AREA_FRACTION * len(self.graph))))
+        )
+        return [node for node in self.nodes if node in area], [
+            link for link in self.state.links if area.issuperset(link)
+        ]
+
+    def finish_schedule(self, duration_seconds: float) -> FaultSchedule:
+        """Ends all faults."""
+        states = {target: state for _, target, state in self.faults}
+        for target, state in states.items():
+            if state != "up":
+                self.add_fault(duration_seconds, target, "up")
+        return FaultSchedule(self.faults, duration_seconds)
+
+    def plan_storm(self) -> FaultSchedule:
+        """The damage stays constant for half of the duration, which gives each query's time without further faults."""
+        nodes, links = self.draw_area()
+        damage = [nodes] * max(1, round(DOWN_NODE_FRACTION * len(nodes))) + [
+            links
+        ] * round(DOWN_LINK_FRACTION * len(links))
+        for index, targets in enumerate(damage):
+            self.break_target(DAMAGE_SECONDS * index / len(damage), targets)
+        start = SETTLING_SECONDS + self.duration / 2
+        for second in range(round(self.duration)):
+            keeps_copies = second < (1 - UNRESTRICTED_FRACTION) * self.duration
+            for targets, interval in (
+                (links, 1),
+                (nodes, NODE_CHANGE_INTERVAL_SECONDS),
+            ):
+                if second % (2 * interval) == 0:
+                    self.break_target(
+                        start + second, targets, keeps_copies=keeps_copies
+                    )
+                elif second % interval == 0:
+                    self.repair_target(start + second, targets)
+        schedule = self.finish_schedule(start + self.duration)
+        schedule.sections = {
+            0: "Onset",
+            SETTLING_SECONDS: BASELINE_SECTION,
+            start: STORM_SECTION,
+        }
+        schedule.storm_nodes = nodes
+        return schedule
+
+    def plan_restoration(self) -> FaultSchedule:
+        """The area loses power. All its nodes but one restart within a minute."""
+        nodes, _ = self.draw_area()
+        connected_nodes = set(nodes) - set(networkx.articulation_points(self.graph))
+        absent_node = self.random.choice(sorted(connected_nodes or nodes))
+        offsets = {
+            node: BLACKOUT_SECONDS + self.random.uniform(0, RESTART_SECONDS)
+            for node in nodes
+            if node != absent_node
+        }
+        for node in nodes:
+            self.add_fault(0, node, "off")
+        for node in sorted(offsets, key=offsets.__getitem__):
+            self.add_fault(offsets[node], node, "up")
+        restarted = BLACKOUT_SECONDS + RESTART_SECONDS
+        schedule = self.finish_schedule(
+            restarted + RECOVERY_SECONDS + self.duration / 2
+        )
+        schedule.sections = {
+            0: "Blackout and restarts",
+            restarted: "First minute after the restarts",
+            restarted + RECOVERY_SECONDS / 2: "Second minute after the restarts",
+            restarted + RECOVERY_SECONDS: "Restored",
+        }
+        schedule.load_offsets = offsets
+        return schedule
+
+    def plan_outages(
+        self, targets: list[int] | list[Link], state: str, interval: int, outage: int
+    ) -> FaultSchedule:
+        """One of `targets` at a time has `state` for `outage` seconds of each `interval`."""
+        for offset in range(0, round(self.duration) - outage + 1, interval):
+            if (target := self.break_target(offset, targets, state)) is not None:
+                self.add_fault(offset + outage, target, "up")
+        return self.finish_schedule(self.duration)
+
+    def plan_bad_link(self, state: str) -> FaultSchedule:
+        """Impairs the link with the most shortest paths."""
+        scores = networkx.edge_betweenness_centrality(self.graph)
+        link = max(scores, key=scores.__getitem__)
+        self.add_fault(0, (min(link), max(link)), state)
+        return self.finish_schedule(self.duration)
+
+
+FAULT_PLANS: dict[str, Callable[[FaultPlanner], FaultSchedule]] = {
+    "storm": FaultPlanner.plan_storm,
+    "restoration": FaultPlanner.plan_restoration,
+    "flaps": lambda planner: planner.plan_outages(planner.state.links, "", 3, 2),
+    "crashes": lambda planner: planner.plan_outages(planner.nodes, "off", 20, 10),
+    "pauses": lambda planner: planner.plan_outages(planner.nodes, "paused", 10, 3),
+    "slow_link": lambda planner: planner.plan_bad_link("slow"),
+    "lossy_link": lambda planner: planner.plan_bad_link("lossy"),
+}
