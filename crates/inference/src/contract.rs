@@ -1,5 +1,6 @@
 //! The sum-product kernel: multiplies tables and sums out variables.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use cutwise_runtime::{MemoryBudget, check_cancellation};
@@ -9,6 +10,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use crate::allocation::{Allocation, GROWTH_FACTOR};
+use crate::packed::{MIN_PACKED_TERM_COUNT, SpareBuffer, contract_packed};
 use crate::plan::{MAX_TABLE_ENTRIES, create_width_error};
 use crate::table::{Axes, Axis, Table, advance_states, count_cells};
 use crate::weight::Weight;
@@ -19,14 +21,29 @@ const VECTOR_OVERHEAD_BYTES: usize = 24;
 /// While a hash table grows, it has its old and its new slots, and each is partly empty.
 const HASH_SLOTS_PER_ENTRY: usize = 2 * GROWTH_FACTOR;
 
+/// The memory of a series of contractions.
+#[derive(Clone)]
+pub struct Workspace {
+    pub memory: MemoryBudget,
+    pub spare: Arc<SpareBuffer>,
+}
+
+impl Workspace {
+    pub fn new(memory: &MemoryBudget) -> Self {
+        Self { memory: memory.clone(), spare: Arc::default() }
+    }
+}
+
 /// Returns the product of `tables`, of which there is at least one, summed onto the variables that
-/// satisfy `is_kept`. The result and all intermediate tables are charged to `memory`.
+/// satisfy `is_kept`. The result and all intermediate tables are charged to `workspace`.
 pub fn contract_tables<W: Weight>(
     tables: &[Arc<Table<W>>],
     is_kept: impl Fn(u32) -> bool,
-    memory: &MemoryBudget,
+    workspace: &Workspace,
 ) -> Result<Table<W>> {
+    let memory = &workspace.memory;
     if tables.iter().any(|table| table.is_sparse()) {
+        let tables = &unpack_tables(tables, memory)?;
         let product = multiply_sparse(tables, memory)?;
         return sum_sparse(product.as_ref().unwrap_or(&tables[0]), is_kept, memory);
     }
@@ -36,7 +53,30 @@ pub fn contract_tables<W: Weight>(
     axes.dedup();
     let kept_count = axes.partition_point(|axis| is_kept(axis.variable));
     check_entry_count(count_cells(&axes[..kept_count]))?;
+    if count_cells(&axes) >= MIN_PACKED_TERM_COUNT
+        && let Some(product) = contract_packed(tables, &is_kept, workspace)?
+    {
+        if product.axes.len() == kept_count {
+            return Ok(product);
+        }
+        axes.retain(|axis| product.axes.contains(axis));
+        return contract_dense(&[Arc::new(product)], &axes, kept_count, memory);
+    }
     contract_dense(tables, &axes, kept_count, memory)
+}
+
+fn unpack_tables<'a, W: Weight>(
+    tables: &'a [Arc<Table<W>>],
+    memory: &MemoryBudget,
+) -> Result<Cow<'a, [Arc<Table<W>>]>> {
+    if tables.iter().all(|table| table.packed.is_none()) {
+        return Ok(tables.into());
+    }
+    let unpack_table = |table: &Arc<Table<W>>| match table.packed {
+        Some(_) => table.copy_table(memory).map(Arc::new),
+        None => Ok(table.clone()),
+    };
+    tables.iter().map(unpack_table).collect()
 }
 
 fn check_entry_count(entry_count: usize) -> Result<()> {
@@ -58,6 +98,7 @@ fn contract_dense<W: Weight>(
 ) -> Result<Table<W>> {
     let (cell_count, mut allocation) = (count_cells(&axes[..kept_count]), Allocation::new(memory));
     allocation.reserve_bytes(cell_count * size_of::<W>())?;
+    let tables = unpack_tables(tables, memory)?;
     let operands: SmallVec<[_; 8]> =
         tables.iter().map(|table| (&table.axes[..], &table.weights[..])).collect();
     let mut weights = Vec::with_capacity(cell_count);
@@ -67,7 +108,7 @@ fn contract_dense<W: Weight>(
         Ok(())
     })?;
     let axes = Axes::from_slice(&axes[..kept_count]);
-    Ok(Table { axes, sparse_states: None, weights, reservation: allocation.into_reservation() })
+    Ok(Table { reservation: allocation.into_reservation(), ..Table::from_cells(axes, weights) })
 }
 
 /// Multiplies dense `operands` over all their `axes`, without storing the products. Passes `output`
@@ -223,7 +264,13 @@ fn join_tables<W: Weight>(
         check_cancellation()
     })?;
     let reservation = allocation.into_reservation();
-    Ok(Table { axes, sparse_states: Some(joint_states), weights: products, reservation })
+    Ok(Table {
+        axes,
+        sparse_states: Some(joint_states),
+        weights: products,
+        packed: None,
+        reservation,
+    })
 }
 
 fn sum_sparse<W: Weight>(
@@ -280,10 +327,12 @@ mod tests {
             let axes = Axes::from_slice(&[Axis { variable, state_count: 32 }]);
             Arc::new(Table::from_entries(axes, &Vec::from_iter(0..32), vec![weight.clone(); 32]))
         });
-        let error = contract_tables(&tables, |_| true, &MemoryBudget::new(512 << 10)).unwrap_err();
+        let error =
+            contract_tables(&tables, |_| true, &Workspace::new(&MemoryBudget::new(512 << 10)))
+                .unwrap_err();
         assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
         let memory = MemoryBudget::new(2 << 20);
-        let product = contract_tables(&tables, |_| true, &memory).unwrap();
+        let product = contract_tables(&tables, |_| true, &Workspace::new(&memory)).unwrap();
         assert!(memory.get_used_bytes() > 1 << 20);
         drop(product);
         assert_eq!(memory.get_used_bytes(), 0);

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use cutwise_runtime::{MemoryBudget, Reservation, check_cancellation};
 use cutwise_types::Result;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use crate::contract::contract_tables;
+use crate::contract::{Workspace, contract_tables};
 use crate::model::{Model, Variable, Variables, create_zero_model_error};
 use crate::plan::{Cluster, MAX_STORED_ENTRIES, PlanOptions, create_width_error, plan_clusters};
 use crate::table::Table;
@@ -34,17 +34,17 @@ pub struct Forest<W> {
 /// What one query's evidence changes in a forest, by cluster.
 #[derive(Clone)]
 pub struct Overlay<W> {
-    pub messages: foldhash::HashMap<u32, Arc<Table<W>>>,
+    pub messages: HashMap<u32, Arc<Table<W>>>,
     /// For an observed variable, a table that is one at its state and zero elsewhere.
-    pub indicators: foldhash::HashMap<u32, Arc<Table<W>>>,
-    /// The account of the messages that are computed under this overlay.
-    pub memory: MemoryBudget,
+    pub indicators: HashMap<u32, Arc<Table<W>>>,
+    /// Of the messages that are computed under this overlay.
+    pub workspace: Workspace,
 }
 
 impl<W> Overlay<W> {
     pub fn new(memory: &MemoryBudget) -> Self {
         let (messages, indicators) = Default::default();
-        Self { messages, indicators, memory: memory.clone() }
+        Self { messages, indicators, workspace: Workspace::new(memory) }
     }
 }
 
@@ -105,7 +105,7 @@ impl<W: Weight> Forest<W> {
             if message.is_zero() {
                 return Err(create_zero_model_error());
             }
-            entry_count += message.weights.len() as f64;
+            entry_count += message.count_entries() as f64;
             if entry_count > MAX_STORED_ENTRIES {
                 return Err(create_width_error(
                     entry_count,
@@ -161,9 +161,64 @@ impl<W: Weight> Forest<W> {
     }
 
     pub fn compute_message(&self, index: u32, overlay: &Overlay<W>) -> Result<Arc<Table<W>>> {
-        let eliminated = self.get_cluster(index).eliminated;
-        let operands = self.list_operands(index, None, overlay)?;
-        contract_tables(&operands, |variable| Some(variable) != eliminated, &overlay.memory)
+        let mut computed = HashMap::default();
+        self.compute_transients(
+            &self.list_missing_descendants(index, overlay),
+            overlay,
+            &mut computed,
+            |_| false,
+        )?;
+        self.contract_inputs(index, overlay, |input| computed.remove(&input))
+    }
+
+    /// Returns the transient clusters whose messages `index` needs and `overlay` lacks, in ascending order.
+    pub fn list_missing_descendants(&self, index: u32, overlay: &Overlay<W>) -> Vec<u32> {
+        let list_missing_inputs = |index: u32| {
+            let inputs = self.get_cluster(index).inputs.iter().copied();
+            inputs.filter(|input| {
+                self.get_cluster(*input).is_transient && !overlay.messages.contains_key(input)
+            })
+        };
+        let (mut clusters, mut visited_count) = (list_missing_inputs(index).collect_vec(), 0);
+        while let Some(&cluster) = clusters.get(visited_count) {
+            clusters.extend(list_missing_inputs(cluster));
+            visited_count += 1;
+        }
+        clusters.sort_unstable();
+        clusters
+    }
+
+    /// Adds the messages of `clusters` to `computed`. One that another has used stays only if `is_kept`.
+    pub fn compute_transients(
+        &self,
+        clusters: &[u32],
+        overlay: &Overlay<W>,
+        computed: &mut HashMap<u32, Arc<Table<W>>>,
+        is_kept: impl Fn(u32) -> bool,
+    ) -> Result<()> {
+        for &cluster in clusters {
+            let message = self.contract_inputs(cluster, overlay, |input| match is_kept(input) {
+                true => computed.get(&input).cloned(),
+                false => computed.remove(&input),
+            })?;
+            computed.insert(cluster, message);
+        }
+        Ok(())
+    }
+
+    fn contract_inputs(
+        &self,
+        index: u32,
+        overlay: &Overlay<W>,
+        mut find_computed: impl FnMut(u32) -> Option<Arc<Table<W>>>,
+    ) -> Result<Arc<Table<W>>> {
+        let Cluster { inputs, eliminated, .. } = self.get_cluster(index);
+        let mut operands = SmallVec::<[_; 8]>::from_iter(overlay.indicators.get(&index).cloned());
+        for &input in inputs {
+            operands
+                .push(find_computed(input).map_or_else(|| self.get_message(input, overlay), Ok)?);
+        }
+        contract_tables(&operands, |variable| Some(variable) != *eliminated, &overlay.workspace)
             .map(Arc::new)
     }
 

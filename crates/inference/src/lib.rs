@@ -20,6 +20,7 @@ mod max_weight;
 mod merge;
 mod model;
 mod ordering;
+mod packed;
 mod plan;
 mod propagate;
 mod protocol;

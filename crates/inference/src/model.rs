@@ -162,10 +162,11 @@ impl Variables {
         {
             return Ok(Table { axes, ..table.copy_table(memory)? });
         }
+        let unpacked = table.packed.as_ref().map(|_| table.copy_table(memory)).transpose()?;
         let (mut joint_states, mut weights) = (Vec::new(), Vec::new());
         let (mut scratch, mut allocation) = (Allocation::new(memory), Allocation::new(memory));
         let entry_bytes = GROWTH_FACTOR * (size_of::<u32>() * axes.len() + size_of::<W>());
-        table.try_visit_entries::<Error>(|states, weight| {
+        unpacked.as_ref().unwrap_or(table).try_visit_entries::<Error>(|states, weight| {
             let import_state = |(position, &state): (usize, &u32)| {
                 let (old_states, new_states) = get_states(position);
                 new_states.binary_search(&old_states[state as usize]).ok().map(|index| index as u32)

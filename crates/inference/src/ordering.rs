@@ -19,8 +19,11 @@ pub enum Heuristic {
     Safe,
     /// The safe eliminations, then the variable that adds the fewest edges.
     MinFill,
-    /// Grows one connected region. On lattices, min-fill grows several, whose borders add up.
-    Sweep,
+    /// Grows one connected region from an end of the graph. On lattices, min-fill grows several, whose
+    /// borders add up. `is_reversed` selects the other end.
+    Sweep { is_reversed: bool },
+    /// Follows a breadth-first search from an end of the graph (Cuthill-McKee).
+    Levels { is_reversed: bool },
 }
 
 /// The variable with the least score is eliminated first.
@@ -37,7 +40,10 @@ pub fn order_variables<W>(
     let mut queue = BinaryHeap::new();
     let mut is_eliminable = is_eliminable.to_vec();
     let mut order = match heuristic {
-        Heuristic::Sweep => Vec::new(),
+        Heuristic::Sweep { is_reversed } | Heuristic::Levels { is_reversed } => {
+            graph.assign_ranks(is_reversed);
+            Vec::new()
+        }
         _ => graph.eliminate_safe_variables(&mut is_eliminable),
     };
     let mut changed: Indexes = (0..is_eliminable.len() as u32).collect();
@@ -103,6 +109,8 @@ struct Vertex {
     height: u32,
     /// The step at which the variable first bordered an elimination that added edges.
     border_step: Option<u32>,
+    /// The position in a breadth-first search from an end of the graph.
+    rank: u32,
 }
 
 struct Graph {
@@ -132,6 +140,46 @@ impl Graph {
             }
         }
         has_new_edge
+    }
+
+    /// Searches each component repeatedly from the last vertex of the previous search (George and Liu).
+    /// An end thus follows from the shape of the graph. The least degree would not: an earlier stage has
+    /// eliminated the corners of a lattice, and a sweep from the middle of a side has two fronts.
+    fn assign_ranks(&mut self, is_reversed: bool) {
+        let (mut search_numbers, mut next_rank) = (vec![0u8; self.vertices.len()], 0);
+        for mut start in 0..self.vertices.len() as u32 {
+            if search_numbers[start as usize] != 0 {
+                continue;
+            }
+            let mut order = Vec::new();
+            for search_number in 1..=3 + u8::from(is_reversed) {
+                search_numbers[start as usize] = search_number;
+                order = self.search_breadth_first(start, |variable| {
+                    std::mem::replace(&mut search_numbers[variable as usize], search_number)
+                        != search_number
+                });
+                start = order[order.len() - 1];
+            }
+            for variable in order {
+                (self.vertices[variable as usize].rank, next_rank) = (next_rank, next_rank + 1);
+            }
+        }
+    }
+
+    /// `visit` returns whether a variable is new. A hub is left out, because it shortens all distances.
+    fn search_breadth_first(&self, start: u32, mut visit: impl FnMut(u32) -> bool) -> Vec<u32> {
+        let get_neighbors = |variable: u32| &self.vertices[variable as usize].neighbors.list;
+        let is_hub = |variable: u32| get_neighbors(variable).len() > MAX_SCORED_DEGREE;
+        let (mut order, mut visited_count) = (vec![start], 0);
+        while let Some(&variable) = order.get(visited_count).filter(|_| !is_hub(start)) {
+            let first_new = order.len();
+            order.extend(
+                get_neighbors(variable).iter().filter(|&&other| !is_hub(other) && visit(other)),
+            );
+            order[first_new..].sort_by_key(|&other| get_neighbors(other).len());
+            visited_count += 1;
+        }
+        order
     }
 
     /// Takes one height in each round, which needs no priority queue. Unmarks the returned variables.
@@ -184,8 +232,10 @@ impl Graph {
         // changes few messages.
         let is_safe = fill_count == 0 || fill_count == 1 && cell_count <= SMALL_CLUSTER_CELLS;
         match (heuristic, vertex.border_step) {
-            (Heuristic::Sweep, Some(step)) if fill_count > 0 => Some((1, cell_count, step)),
-            (Heuristic::Sweep, None) if fill_count > 0 => Some((2, cell_count, 0)),
+            (Heuristic::Sweep { .. }, Some(step)) if fill_count > 0 => Some((1, cell_count, step)),
+            (Heuristic::Sweep { .. } | Heuristic::Levels { .. }, _) if fill_count > 0 => {
+                Some((2, vertex.rank.into(), 0))
+            }
             _ if is_safe => Some((0, vertex.height.into(), fill_count)),
             (Heuristic::Safe, _) => None,
             _ => Some((fill_count, cell_count, vertex.height)),

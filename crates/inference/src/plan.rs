@@ -9,15 +9,20 @@ use itertools::Itertools;
 
 use crate::model::{Model, Variables};
 use crate::ordering::{Heuristic, order_variables};
+use crate::packed::MIN_PACKED_TERM_COUNT;
 use crate::table::{Indexes, Table};
 use crate::weight::Weight;
 
 pub const MAX_TABLE_ENTRIES: f64 = (1 << 23) as f64;
-/// One gibibyte of 128-bit weights.
+/// 1.25 GiB of weights, or 0.5 GiB if they are packed.
 pub const MAX_STORED_ENTRIES: f64 = (1 << 25) as f64;
 const MAX_MULTIPLICATIONS: f64 = (1u64 << 31) as f64;
-/// A plan with fewer multiplications is not worth a second heuristic.
+/// This many multiplications of packed weights count as one.
+const PACKED_SPEEDUP: f64 = 16.0;
+/// Eliminations that may widen a model are tried in a section only within this many multiplications.
 const CHEAP_MULTIPLICATIONS: f64 = (1 << 25) as f64;
+/// Planning a variable takes as long as this many multiplications.
+const MULTIPLICATIONS_PER_PLANNED_VARIABLE: f64 = 1024.0;
 /// A section that shrinks less than this is left to the next stage, which sees the whole width.
 const MIN_SUMMARY_REDUCTION: f64 = 4.0;
 
@@ -86,12 +91,20 @@ pub fn plan_clusters<W: Weight>(model: &Model<W>, options: &PlanOptions) -> Resu
         if !is_restricted && !best.is_cheap_summary() {
             best = Planner::plan_with(model, options, Heuristic::Safe);
         }
-    } else if !is_restricted
-        && (best.has_skipped_variable || best.multiplication_count > CHEAP_MULTIPLICATIONS)
-    {
-        let sweep = Planner::plan_with(model, options, Heuristic::Sweep);
-        if sweep.compute_cost() < best.compute_cost() {
-            best = sweep;
+    } else if !is_restricted {
+        let planning_cost =
+            MULTIPLICATIONS_PER_PLANNED_VARIABLE * model.variables.list.len() as f64;
+        let ends = [false, true].into_iter();
+        for heuristic in ends.flat_map(|is_reversed| {
+            [Heuristic::Levels { is_reversed }, Heuristic::Sweep { is_reversed }]
+        }) {
+            if !best.has_skipped_variable && best.multiplication_count <= planning_cost {
+                break;
+            }
+            let candidate = Planner::plan_with(model, options, heuristic);
+            if candidate.compute_cost() < best.compute_cost() {
+                best = candidate;
+            }
         }
     }
     best.check_limits()?;
@@ -105,6 +118,7 @@ struct Planner<'a> {
     buckets: Vec<Indexes>,
     multiplication_count: f64,
     has_skipped_variable: bool,
+    can_pack: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -137,7 +151,7 @@ impl<'a> Planner<'a> {
             }
         }
         planner.absorb_covered_roots();
-        for interval in [2, 4, 8, 16, 32] {
+        for interval in (1..=10).map(|exponent| 1 << exponent) {
             if planner.count_stored_entries() <= MAX_STORED_ENTRIES / 2.0 {
                 break;
             }
@@ -153,6 +167,7 @@ impl<'a> Planner<'a> {
             buckets: vec![Indexes::new(); model.variables.list.len()],
             multiplication_count: 0.0,
             has_skipped_variable: false,
+            can_pack: W::default().as_fast().is_some(),
         };
         model.factors.iter().for_each(|factor| planner.add_factor(factor));
         for &variable in order {
@@ -244,7 +259,11 @@ impl<'a> Planner<'a> {
             self.clusters[input as usize].parent = Some(index);
             term_count *= self.clusters[input as usize].density;
         }
-        self.multiplication_count += term_count.max(1.0) * cluster.inputs.len() as f64;
+        let is_packed = self.can_pack
+            && term_count >= MIN_PACKED_TERM_COUNT as f64
+            && cluster.inputs.iter().all(|&input| self.get_cluster(input).density == 1.0);
+        self.multiplication_count += term_count.max(1.0) * cluster.inputs.len() as f64
+            / if is_packed { PACKED_SPEEDUP } else { 1.0 };
         cluster.scope.iter().for_each(|&variable| self.buckets[variable as usize].push(index));
         self.clusters.push(cluster);
         index
@@ -350,7 +369,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Stores only one in `interval` of each chain of large messages.
-    fn select_checkpoints(&mut self, interval: u8) {
+    fn select_checkpoints(&mut self, interval: u16) {
         let mut chain_lengths = vec![0; self.clusters.len()];
         for index in 0..self.clusters.len() {
             let cluster = &self.clusters[index];

@@ -15,6 +15,9 @@ use crate::stage::RankContext;
 use crate::table::{Axes, Table};
 use crate::weight::Weight;
 
+/// The transient messages that a downward pass keeps between two checkpoints.
+const MAX_RESTORED_ENTRIES: usize = 1 << 24;
+
 /// Rows of variable, state and probability. The probability is NULL if its rounding is undecided.
 pub struct ResultRows {
     pub list: Vec<[Value; 3]>,
@@ -113,7 +116,7 @@ impl<W: Weight> Propagation<W> {
     }
 
     pub fn get_memory(&self) -> &MemoryBudget {
-        &self.overlay.memory
+        &self.overlay.workspace.memory
     }
 
     /// Whether the downward pass has any work.
@@ -171,9 +174,8 @@ impl<W: Weight> Propagation<W> {
         let (mut input_messages, mut overlay) = (Vec::new(), self.overlay.clone());
         for &index in self.requested.iter().sorted_unstable().rev() {
             let (cluster, outside) = (forest.get_cluster(index), outside_messages.remove(&index));
-            overlay.messages.remove(&index);
             check_cancellation()?;
-            if self.targets.contains(&index) || self.iterate_requested_inputs(index).count() > 1 {
+            if self.needs_all_inputs(index) {
                 self.restore_transient_inputs(index, &mut overlay)?;
             }
             for input in self.iterate_requested_inputs(index) {
@@ -188,10 +190,14 @@ impl<W: Weight> Propagation<W> {
             {
                 let mut operands = forest.list_operands(index, None, &overlay)?;
                 operands.extend(outside);
-                self.append_marginal(
-                    &contract_tables(&operands, |other| other == variable, self.get_memory())?,
-                    rows,
-                )?;
+                let belief =
+                    contract_tables(&operands, |other| other == variable, &overlay.workspace)?;
+                self.append_marginal(&belief.copy_table(self.get_memory())?, rows)?;
+            }
+            for input in
+                cluster.inputs.iter().filter(|&&input| forest.get_cluster(input).is_transient)
+            {
+                overlay.messages.remove(input);
             }
         }
         Ok(input_messages)
@@ -206,17 +212,33 @@ impl<W: Weight> Propagation<W> {
             .filter(|input| self.requested.contains(input))
     }
 
-    /// Recomputes the messages down to the next checkpoint once, for all clusters between them.
+    /// Recomputes the messages down to the next checkpoint, and keeps those that the downward pass will
+    /// need. If they are too many, it keeps evenly spaced ones, which become checkpoints.
     fn restore_transient_inputs(&self, index: u32, overlay: &mut Overlay<W>) -> Result<()> {
-        for input in self.iterate_requested_inputs(index) {
-            if self.forest.get_cluster(input).is_transient && !overlay.messages.contains_key(&input)
-            {
-                self.restore_transient_inputs(input, overlay)?;
-                let message = self.forest.compute_message(input, overlay)?;
-                overlay.messages.insert(input, message);
-            }
-        }
+        let (forest, mut computed) = (&*self.forest, HashMap::default());
+        let clusters = forest.list_missing_descendants(index, overlay);
+        let is_needed = |&cluster: &u32| {
+            forest.get_parent(cluster).is_some_and(|parent| self.needs_all_inputs(parent))
+        };
+        let needed = clusters.iter().copied().filter(is_needed).collect_vec();
+        let count_entries = |&cluster: &u32| {
+            let scope = forest.get_cluster(cluster).scope.iter();
+            scope
+                .map(|&variable| forest.variables.get_axis(variable).state_count as usize)
+                .product::<usize>()
+        };
+        let interval =
+            needed.iter().map(count_entries).sum::<usize>().div_ceil(MAX_RESTORED_ENTRIES);
+        let kept = HashSet::from_iter(needed.into_iter().rev().step_by(interval.max(1)));
+        forest.compute_transients(&clusters, overlay, &mut computed, |cluster| {
+            kept.contains(&cluster)
+        })?;
+        overlay.messages.extend(computed);
         Ok(())
+    }
+
+    fn needs_all_inputs(&self, index: u32) -> bool {
+        self.targets.contains(&index) || self.iterate_requested_inputs(index).count() > 1
     }
 
     fn compute_outside_message(
@@ -241,7 +263,7 @@ impl<W: Weight> Propagation<W> {
             support.weights.fill(self.one.clone());
             operands.push(Arc::new(support));
         }
-        contract_tables(&operands, |variable| cluster.scope.contains(&variable), self.get_memory())
+        contract_tables(&operands, |variable| cluster.scope.contains(&variable), &overlay.workspace)
             .map(Some)
     }
 

@@ -12,7 +12,7 @@ use cutwise_types::Result;
 use itertools::Itertools;
 use smallvec::smallvec;
 
-use crate::contract::contract_tables;
+use crate::contract::{Workspace, contract_tables};
 use crate::forest::{Overlay, build_residual};
 use crate::local_stage::{LocalStage, SectionNames};
 use crate::model::{Model, Variables};
@@ -251,7 +251,8 @@ fn sums_to_constant(
     is_kept: impl Fn(u32) -> bool,
     memory: &MemoryBudget,
 ) -> Result<bool> {
-    let sums = contract_tables(std::slice::from_ref(table), is_kept, memory)?;
+    // A packed result has no weights, and fails the test.
+    let sums = contract_tables(std::slice::from_ref(table), is_kept, &Workspace::new(memory))?;
     let is_equal = |weight: &FirstWeight| !weight.is_zero() && weight.is_equal(&sums.weights[0]);
     Ok(sums.weights.len() == count_cells(&sums.axes) && sums.weights.iter().all(is_equal))
 }

@@ -10,7 +10,7 @@ use std::hint::select_unpredictable;
 
 use cutwise_types::{Value, decompose_float};
 
-use crate::weight::{BoundedWeight, Weight, WideWeight, round_probability};
+use crate::weight::{BoundedWeight, FastWeight, Weight, WideWeight, round_probability};
 
 /// A safe prime, so the powers of two do not repeat within the range of an exponent.
 const MODULUS: u64 = 0x9e37_79b9_7f4a_7dcf;
@@ -112,6 +112,10 @@ impl<W: BoundedWeight> Weight for SumWeight<W> {
         Self { value: W::from_double(value, precision), residue: Residue::from_double(value) }
     }
 
+    fn as_fast(&self) -> Option<&FastWeight> {
+        self.value.as_fast()
+    }
+
     fn is_short(&self) -> bool {
         self.value.is_short()
     }
@@ -188,7 +192,6 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::weight::FastWeight;
 
     #[test]
     fn residues_equal_those_of_exact_arithmetic() {

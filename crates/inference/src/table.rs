@@ -7,6 +7,7 @@ use cutwise_types::Result;
 use smallvec::SmallVec;
 
 use crate::allocation::Allocation;
+use crate::packed::PackedWeights;
 use crate::weight::Weight;
 
 /// A table is dense if it has at most this many cells for each nonzero weight.
@@ -33,6 +34,8 @@ pub struct Table<W> {
     /// a weight for every joint state, with the last axis varying fastest.
     pub sparse_states: Option<Vec<u32>>,
     pub weights: Vec<W>,
+    /// Replaces `weights` in a large dense message, until it leaves its forest.
+    pub packed: Option<Box<PackedWeights>>,
     /// Covers most of a large table that inference has computed or copied.
     pub reservation: Option<Box<Reservation>>,
 }
@@ -55,7 +58,7 @@ pub fn count_cells(axes: &[Axis]) -> usize {
 
 impl<W: Weight> Table<W> {
     pub fn from_cells(axes: Axes, weights: Vec<W>) -> Self {
-        Self { axes, sparse_states: None, weights, reservation: None }
+        Self { axes, sparse_states: None, weights, packed: None, reservation: None }
     }
 
     /// Builds a table from its sparse form, and makes it dense if that wastes little.
@@ -67,7 +70,7 @@ impl<W: Weight> Table<W> {
         let (cell_count, weights) = (count_cells(&axes), weights.into_iter());
         if is_sparse_shape(cell_count, weights.len()) {
             let sparse_states = Some(states.to_vec());
-            return Self { axes, sparse_states, weights: weights.collect(), reservation: None };
+            return Self { sparse_states, ..Self::from_cells(axes, weights.collect()) };
         }
         let mut cells = vec![W::default(); cell_count];
         for (entry, weight) in weights.enumerate() {
@@ -100,13 +103,19 @@ impl<W: Weight> Table<W> {
         }
     }
 
+    /// The copy is not packed.
     pub fn copy_table(&self, memory: &MemoryBudget) -> Result<Self> {
         let mut allocation = Allocation::new(memory);
-        allocation.reserve_bytes(self.estimate_bytes())?;
+        let packed_count = self.packed.as_ref().map_or(0, |packed| packed.count_cells());
+        allocation.reserve_bytes(self.estimate_bytes() + packed_count * size_of::<W>())?;
         Ok(Self {
             axes: self.axes.clone(),
             sparse_states: self.sparse_states.clone(),
-            weights: self.weights.clone(),
+            weights: self
+                .packed
+                .as_ref()
+                .map_or_else(|| self.weights.clone(), |packed| packed.unpack()),
+            packed: None,
             reservation: allocation.into_reservation(),
         })
     }
@@ -116,7 +125,12 @@ impl<W: Weight> Table<W> {
     }
 
     pub fn is_zero(&self) -> bool {
-        self.weights.iter().all(W::is_zero)
+        self.packed.as_ref().is_none_or(|packed| packed.is_zero())
+            && self.weights.iter().all(W::is_zero)
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.packed.as_ref().map_or(self.weights.len(), |packed| packed.count_cells())
     }
 
     /// If all nonzero weights are equal, makes them exactly 1. No marginal depends on the scale of a
@@ -145,6 +159,7 @@ impl<W: Weight> Table<W> {
         &'a self,
         mut visit: impl FnMut(&[u32], &'a W) -> Result<(), E>,
     ) -> Result<(), E> {
+        assert!(self.packed.is_none(), "a packed table has no entries to visit");
         let mut dense_states = vec![0; self.axes.len()];
         for (entry, weight) in self.weights.iter().enumerate() {
             match &self.sparse_states {

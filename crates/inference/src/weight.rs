@@ -31,6 +31,15 @@ pub trait Weight: Clone + Default + PartialEq + Send + Sync + 'static {
         self
     }
 
+    /// Returns `None` unless large tables of this type are [packed](crate::packed).
+    fn as_fast(&self) -> Option<&FastWeight> {
+        None
+    }
+
+    fn from_fast(weight: FastWeight) -> Self {
+        Self::from_wide(weight.to_wide())
+    }
+
     /// Whether the exact values of two nonzero weights are known to be equal.
     fn is_equal(&self, _other: &Self) -> bool {
         false
@@ -127,9 +136,44 @@ impl FastWeight {
             truncation_count,
         }
     }
+
+    /// The exponent of the least power of two above the value.
+    pub fn get_top_exponent(&self) -> i64 {
+        self.exponent + Self::PRECISION as i64
+    }
+
+    pub fn get_truncation_count(&self) -> u64 {
+        self.truncation_count
+    }
+
+    /// Returns two doubles whose sum is the first 106 bits of the value divided by `2^exponent`.
+    pub fn to_doubles(self, exponent: i64) -> [f64; 2] {
+        let convert_bits = |shift: i64| {
+            let bits = (self.mantissa >> shift) as u64 & ((1 << 53) - 1);
+            bits as f64 * f64::from_bits(((self.exponent + shift - exponent + 1023) as u64) << 52)
+        };
+        if self.is_zero() { [0.0; 2] } else { [convert_bits(75), convert_bits(22)] }
+    }
+
+    /// Returns `(high + low) * 2^exponent`. `high` is zero or normal, and `low` within its last place.
+    pub fn from_doubles([high, low]: [f64; 2], exponent: i64, truncation_count: u64) -> Self {
+        const SHIFT: i32 = 73;
+        let ((high, high_exponent), (low, low_exponent)) =
+            (decompose_float(high), decompose_float(low));
+        let low = match low_exponent - high_exponent + SHIFT {
+            shift @ 0.. => i128::from(low) << shift,
+            shift => i128::from(low).unbounded_shr(shift.unsigned_abs()),
+        };
+        let mantissa = (i128::from(high) << SHIFT) + low;
+        Self::new(mantissa as u128, exponent + i64::from(high_exponent - SHIFT), truncation_count)
+    }
 }
 
 impl Weight for FastWeight {
+    fn as_fast(&self) -> Option<&Self> {
+        Some(self)
+    }
+
     fn from_wide(weight: WideWeight) -> Self {
         let weight = WideWeight { precision: Self::PRECISION, ..weight }.truncate();
         let mantissa = u128::try_from(&weight.mantissa).expect("the mantissa has at most 128 bits");

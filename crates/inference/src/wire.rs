@@ -83,7 +83,10 @@ impl WireTable {
         };
         let weights = self.weights.iter().map(decode_weight).collect::<Option<_>>();
         let weights = weights.ok_or_else(|| create_decoding_error("weight"))?;
-        Ok(Arc::new(Table { axes, sparse_states: self.sparse_states, weights, reservation: None }))
+        Ok(Arc::new(Table {
+            sparse_states: self.sparse_states,
+            ..Table::from_cells(axes, weights)
+        }))
     }
 
     fn has_shape(&self, axes: &[Axis]) -> bool {

@@ -2,11 +2,11 @@
 //!
 //! The closure is inlined into each version. It vectorizes if it has no branch and no side effect.
 
-use multiversion::multiversion;
-
+/// Compiles each function for several instruction sets. The calling crate must depend on `multiversion`.
+#[macro_export]
 macro_rules! define_vectorized {
     ($($function:item)*) => {$(
-        #[multiversion(targets(
+        #[multiversion::multiversion(targets(
             "x86_64+avx512f+avx512bw+avx512dq+avx512vl+avx2+bmi2+fma+popcnt",
             "x86_64+avx2+bmi2+fma+popcnt",
         ))]

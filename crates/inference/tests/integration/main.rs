@@ -12,3 +12,4 @@ mod scale;
 mod sections;
 mod ties;
 mod uai;
+mod width;

@@ -1,10 +1,14 @@
 //! The bytes that a failure model of 640 substations sends over the busiest link.
 
+use std::collections::VecDeque;
+use std::iter::repeat_with;
 use std::time::Instant;
 
 use cutwise_topology::{Graph, Topology, TopologyKind, Tree};
 use cutwise_types::NodeId;
 use itertools::Itertools;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::Cluster;
 use crate::models::{Factor, create_rng, format_name};
@@ -71,4 +75,69 @@ fn measure_link_bytes_on_640_ranks() {
         })
     });
     assert_eq!(answers[0], answers[1]);
+}
+
+/// A Bayesian network of four states. Each region's supply tree grows from its own root, so it crosses
+/// the model tree often.
+fn build_regional_network(graph: &Graph, rng: &mut ChaCha8Rng) -> Vec<Vec<Factor>> {
+    let mut fragments = vec![Vec::new(); NODE_COUNT];
+    let mut queue = VecDeque::from_iter(
+        (0..REGION_COUNT)
+            .map(|storm| (NodeId((storm * NODE_COUNT / REGION_COUNT) as u16), storm, None)),
+    );
+    while let Some((node, storm, supplier)) = queue.pop_front() {
+        if fragments[node.index()].is_empty() {
+            let [bus, first, second] = [BUS, 0, 1].map(|component| get_variable(node, component));
+            let bus_scope = [storm].into_iter().chain(supplier).chain([bus]).collect();
+            let mut scopes = vec![bus_scope, vec![bus, first], vec![storm, first, second]];
+            scopes.extend(supplier.is_none().then(|| vec![storm]));
+            fragments[node.index()] =
+                scopes.iter().map(|scope| draw_distribution(scope, rng)).collect();
+            let children =
+                graph.build_shallow_tree(node, graph.get_nodes(), 0).unwrap().list_children(node);
+            queue.extend(children.into_iter().map(|child| (child, storm, Some(bus))));
+        }
+    }
+    fragments
+}
+
+/// The weights of the last variable's states sum to exactly 1.
+fn draw_distribution(scope: &[usize], rng: &mut ChaCha8Rng) -> Factor {
+    let draw_row = || {
+        let [first, second, third] =
+            [(); 3].map(|()| f64::from(rng.random_range(1..1 << 18)) / 1048576.0);
+        [first, second, third, 1.0 - first - second - third]
+    };
+    Factor::from_dense(
+        &scope.iter().map(|&variable| (variable, 4)).collect_vec(),
+        repeat_with(draw_row).flatten(),
+    )
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_link_bytes_of_a_bayesian_network_under_updates() {
+    let graph = Graph::new(&Topology::generate(TopologyKind::Mesh, NODE_COUNT, 1).unwrap());
+    let (centre, rng) = (graph.find_centre(graph.get_nodes()).unwrap(), &mut create_rng(1));
+    let mut fragments = build_regional_network(&graph, rng);
+    let mut cluster = Cluster::from_fragments(&fragments, rng);
+    cluster.model_tree = graph.build_shallow_tree(centre, graph.get_nodes(), 0).unwrap().into();
+    for step in 0..9 {
+        // Every node replaces a factor that only its own variables descend from, or then any factor.
+        for factors in fragments.iter_mut().filter(|_| step >= 3) {
+            let factor = &mut factors[if step < 6 { 2 } else { 0 }];
+            factor.entries = draw_distribution(&vec![0; factor.variables.len()], rng).entries;
+        }
+        cluster.store_fragments(&fragments);
+        let names =
+            [(); 6].map(|()| format_name(get_variable(NodeId(rng.random_range(0..640)), 1)));
+        let evidence = names[1..].iter().map(|name| (name.as_str(), 1)).collect_vec();
+        let start_time = Instant::now();
+        cluster.run_query(Some(&[&names[0]]), &evidence).unwrap();
+        println!(
+            "step {step}: {} bytes, all ranks {:.1?}",
+            cluster.max_link_bytes,
+            start_time.elapsed()
+        );
+    }
 }
