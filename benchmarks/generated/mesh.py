@@ -1,5 +1,6 @@
 """Distances and cuts of a topology.json."""
 
+import functools
 import json
 import subprocess
 from pathlib import Path
@@ -34,7 +35,6 @@ class Mesh:
         self.latencies = networkx.floyd_warshall_numpy(self.graph, weight="latency")
         self.capacities = networkx.to_numpy_array(self.graph, weight="capacity")
         self.node_capacities = self.capacities.sum(axis=1)
-        self.balanced_cuts = self.find_balanced_cuts()
         self.minimum_cuts: dict[tuple[int, int], Cut] = {}
 
     def measure_cut(self, nodes: list[int]) -> Cut:
@@ -104,7 +104,8 @@ class Mesh:
             owners[[nodes[row], other]] = owners[other], heaviest
         return [np.flatnonzero(owners == index).tolist() for index in range(len(parts))]
 
-    def find_balanced_cuts(self) -> list[Cut]:
+    @functools.cached_property
+    def balanced_cuts(self) -> list[Cut]:
         """Returns the sparsest cut in each spectral order."""
         cuts = []
         for order in self.list_spectral_orders():

@@ -290,7 +290,7 @@ def run_full_size(
     cluster.wait_for_machines()
     # The expected answers are merged while the nodes do their background work.
     merger = multiprocessing.Process(
-        target=write_queries, args=(bundle, cluster.list_machine_urls()), daemon=True
+        target=write_queries, args=(bundle, cluster.list_machine_urls())
     )
     merger.start()
     wait_for_cluster(cluster, arguments)

@@ -1,5 +1,6 @@
 """The part of the oracle that runs on the driver's machine. It writes queries.jsonl."""
 
+import functools
 import io
 import json
 import re
@@ -21,6 +22,7 @@ from full_size.grid import Grid, load_grid
 from full_size.history import HISTORY_TABLES
 from full_size.model import compute_marginal
 from full_size.partials import PARTIALS_FILE, create_table, read_partials
+from full_size.preparation import create_process_pool
 from full_size.queries import Variant, list_variants
 
 SUM_ROOFLINE_NS = 1.2
@@ -102,7 +104,10 @@ def compute_limits(
     }
 
 
-def compute_marginal_rows(grid: Grid, variant: Variant) -> list[tuple[str, int, float]]:
+def compute_marginal_rows(
+    bundle: Path, variant: Variant
+) -> list[tuple[str, int, float]]:
+    grid = load_grid(bundle)
     return [
         (name, state, probability)
         for name, target in variant.definition["targets"].items()
@@ -137,12 +142,18 @@ def write_queries(bundle: Path, machine_urls: list[str]) -> None:
         return
     start_time = time.monotonic()
     grid, mesh = load_grid(bundle), Mesh(bundle / "topology.json")
-    database, variants = load_assets(grid), list_variants(grid)
-    marginals = {
-        variant.id: compute_marginal_rows(grid, variant)
-        for variant in variants
-        if variant.query_class == "marginal"
-    }
+    variants = list_variants(grid)
+    marginal_variants = [
+        variant for variant in variants if variant.query_class == "marginal"
+    ]
+    with create_process_pool(0) as processes:
+        rows = processes.map(
+            functools.partial(compute_marginal_rows, bundle), marginal_variants
+        )
+        database = load_assets(grid)
+        marginals = dict(
+            zip((variant.id for variant in marginal_variants), rows, strict=True)
+        )
     with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as threads:
         archives = list(threads.map(download_archive, machine_urls))
     lines = []

@@ -17,6 +17,7 @@ DAMAGE_SECONDS, SETTLING_SECONDS = 5, 30
 # In this last part of a storm, faults may cut off all copies of a fragment.
 UNRESTRICTED_FRACTION = 0.25
 BLACKOUT_SECONDS, RESTART_SECONDS, RECOVERY_SECONDS = 20, 60, 120
+REPAIR_DELAY_SECONDS = 12
 LINK_FAULT_STATES = ("silent", "reset")
 BASELINE_SECTION, STORM_SECTION = "Damaged mesh", "Storm"
 
@@ -94,11 +95,11 @@ class FaultPlanner:
         ]
 
     def finish_schedule(self, duration_seconds: float) -> FaultSchedule:
-        """Ends all faults."""
+        """Ends all faults, so late that no statement benefits before it would be refused."""
         states = {target: state for _, target, state in self.faults}
         for target, state in states.items():
             if state != "up":
-                self.add_fault(duration_seconds, target, "up")
+                self.add_fault(duration_seconds + REPAIR_DELAY_SECONDS, target, "up")
         return FaultSchedule(self.faults, duration_seconds)
 
     def plan_storm(self) -> FaultSchedule:

@@ -294,7 +294,13 @@ class ScenarioRunner:
             yield start_time - time.time() + time.monotonic()
             if schedule.faults:
                 time.sleep(
-                    max(0, start_time + schedule.duration_seconds + 1 - time.time())
+                    max(
+                        0,
+                        start_time
+                        + schedule.faults[-1].offset_seconds
+                        + 1
+                        - time.time(),
+                    )
                 )
         finally:
             if injector:
@@ -338,7 +344,8 @@ class ScenarioRunner:
                     self.run_first_runs(output_path, start_time)
         if faults.faults:
             print(
-                self.wait_for_recovery(start_time + faults.duration_seconds), flush=True
+                self.wait_for_recovery(start_time + faults.faults[-1].offset_seconds),
+                flush=True,
             )
         measurements = read_measurements(output_path)
         if initial_count is not None:
