@@ -34,6 +34,11 @@ DIRECT_OPENER = build_opener(ProxyHandler({}))
 LINK_BYTES_PATTERN = r'cutwise_link_sent_bytes_total\{peer="(.*)"\} (\S+)'
 
 
+def resolve_path(text: str) -> Path:
+    """Path("./cutwise") would lose its directory, and be searched in PATH."""
+    return Path(text).absolute()
+
+
 def raise_file_limit() -> None:
     """Each connection and each emulated host takes a descriptor."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -14,7 +14,7 @@ import argparse
 from dataclasses import fields
 from pathlib import Path
 
-from cluster import Cluster
+from cluster import Cluster, resolve_path
 from full_size.availability import build_initial_state
 from full_size.clients import read_measurements
 from full_size.faults import FAULT_PLANS, FaultPlanner
@@ -39,7 +39,12 @@ def parse_arguments() -> argparse.Namespace:
     define.set_defaults(**vars(GridOptions()))
     add = define.add_argument
     add("--bundle", type=Path, required=True, help="the directory to write")
-    add("--binary", type=Path, default="target/release/cutwise", help="any release")
+    add(
+        "--binary",
+        type=resolve_path,
+        default="target/release/cutwise",
+        help="any release",
+    )
     add("--seed", type=int, help="draws everything")
     add("--nodes", dest="node_count", type=int, help="from 2 to 1000")
     add(

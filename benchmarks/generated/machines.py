@@ -24,7 +24,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import Cluster, raise_file_limit
+from cluster import Cluster, raise_file_limit, resolve_path
 from full_size.aging import insert_latest_rows
 from full_size.grid import is_full_size
 from full_size.preparation import Machine, count_stored_rows, prepare_machine
@@ -282,7 +282,9 @@ def parse_arguments() -> argparse.Namespace:
         for name in ("configure", "list-homes", "seed", "serve")
     )
     for command in (configure, homes, seed, serve):
-        command.add_argument("--binary", type=Path, default="target/release/cutwise")
+        command.add_argument(
+            "--binary", type=resolve_path, default="target/release/cutwise"
+        )
         command.add_argument("--config", type=Path, required=True)
     for command in (configure, seed, serve):
         command.add_argument("--bundle", type=Path, required=True)

@@ -27,7 +27,7 @@ from bundle import (
     write_data,
     write_definitions,
 )
-from cluster import Cluster, raise_file_limit
+from cluster import Cluster, raise_file_limit, resolve_path
 from full_size.expected import write_queries
 from full_size.grid import is_full_size
 from full_size.scenarios import DEFAULT_DURATION_SECONDS, SCENARIO_NAMES, ScenarioRunner
@@ -105,7 +105,12 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--traces", type=int, default=8, help="of each scenario's slowest queries")
     add = parser.add_argument_group("cluster").add_argument
-    add("--binary", type=Path, default="target/release/cutwise", help="any release")
+    add(
+        "--binary",
+        type=resolve_path,
+        default="target/release/cutwise",
+        help="any release",
+    )
     add("--base-port", type=int, default=21000, help="each node takes four ports")
     add("--data-dir", type=Path, help="keeps the loaded data between runs")
     add("--cluster", type=Path, help="the cluster.json of a running cluster")
