@@ -294,7 +294,7 @@ def run_full_size(
     """Returns whether every scenario was without a miss."""
     cluster.wait_for_machines()
     # The expected answers are merged while the nodes do their background work.
-    merger = multiprocessing.Process(
+    merger = multiprocessing.get_context("spawn").Process(
         target=write_queries, args=(bundle, cluster.list_machine_urls())
     )
     merger.start()
