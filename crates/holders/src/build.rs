@@ -1,4 +1,4 @@
-//! Builds an index in the network.
+//! Builds an index in the network, one slice of the hash space at a time.
 //!
 //! Most keys are private, and proving that takes far fewer bits than naming them. Each *filter*
 //! maps the remaining keys to buckets and discards those whose bucket no other rank has. Only the
@@ -12,37 +12,70 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 
 use crate::key_counts::{Decision, KeyCounts, Step};
-use crate::shared_buckets::find_shared_buckets;
+use crate::shared_buckets::find_shared_values;
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
-use crate::{HolderMap, IndexMemory, KeyCode, KeySet, Sides};
+use crate::{HashRange, HolderMap, IndexMemory, KeyCode, KeySet, Sides};
 
-/// Returns this rank's map, or `None` on every rank if the index is too large to build.
-///
-/// All `trees` span all ranks; different roots spread the load. Up to `direct_key_count` keys in
-/// total are resolved without filters, whose round trips would cost more than they save.
-pub async fn build_index(
-    communicator: &Communicator,
-    trees: &[Tree],
-    keys: &KeySet,
-    direct_key_count: u64,
-    memory: &IndexMemory,
-) -> Result<Option<HolderMap>> {
-    let (mut keys, mut history) = (keys.clone(), Vec::new());
-    loop {
-        let channel = communicator.open_channel(history.len());
-        let counts = KeyCounts::new(channel.rank(), &keys);
-        let counts = channel.reduce(&trees[0], counts, KeyCounts::merge).await?;
-        let decision = counts.map(|counts| counts.choose_step(&history, direct_key_count));
-        let decision = channel.broadcast(&trees[0], decision).await?;
-        history.push(decision);
-        let root_tree = |tree: &Tree| move_root(tree, decision.dominant_rank.unwrap_or(tree.root));
-        let level =
-            Level { channel, trees: trees.iter().map(root_tree).collect(), decision, memory };
-        match decision.step {
-            Step::Refuse => return Ok(None),
-            Step::Resolve => return level.resolve_keys(&keys).await.map(Some),
-            Step::FilterByRange { .. } | Step::FilterByHash { .. } => {
-                keys = level.filter_keys(keys).await?;
+/// One rank's part in a build.
+pub struct IndexBuilder {
+    /// Each spans all ranks; different roots spread the load. The first coordinates.
+    pub trees: Vec<Tree>,
+    /// Up to this many keys in total are resolved without filters, whose round trips would cost more
+    /// than they save.
+    pub direct_key_count: u64,
+    /// The most buckets of all ranks in one step that this rank has memory for.
+    pub max_bucket_count: u64,
+    pub memory: IndexMemory,
+}
+
+/// The part of an index for one range of hashes.
+pub struct IndexSlice {
+    pub range: HashRange,
+    /// This rank's entries.
+    pub holders: HolderMap,
+    /// The widest range that the next slice is expected to have memory for.
+    pub max_width: u64,
+}
+
+impl IndexBuilder {
+    /// Builds the slice for as much of the start of `range` as fits the memory of all ranks. `keys` are this
+    /// rank's in `range`. Returns `None` on every rank if too many keys are shared for an index to pay.
+    pub async fn build_slice(
+        &self,
+        communicator: &Communicator,
+        mut range: HashRange,
+        keys: &KeySet,
+    ) -> Result<Option<IndexSlice>> {
+        let (mut keys, mut history) = (keys.clone(), Vec::<Decision>::new());
+        let control_tree = &self.trees[0];
+        loop {
+            let channel = communicator.open_channel(history.len());
+            let counts = KeyCounts::new(channel.rank(), &keys, self.max_bucket_count);
+            let counts = channel.reduce(control_tree, counts, KeyCounts::merge).await?;
+            let decision =
+                counts.map(|counts| counts.choose_step(range, &history, self.direct_key_count));
+            let decision = channel.broadcast(control_tree, decision).await?;
+            history.push(decision);
+            let root_tree =
+                |tree: &Tree| move_root(tree, decision.dominant_rank.unwrap_or(tree.root));
+            let trees = self.trees.iter().map(root_tree).collect();
+            let level = Level { channel, trees, decision, memory: &self.memory };
+            match decision.step {
+                Step::Refuse => return Ok(None),
+                Step::Narrow(narrower) => {
+                    range = narrower;
+                    keys = compute_keys(keys.len(), move || Ok(range.select_keys(&keys))).await?;
+                    keys = keys.charge_memory(&self.memory)?;
+                }
+                Step::FilterByRange { .. } | Step::FilterByHash { .. } => {
+                    keys = level.filter_keys(keys).await?;
+                }
+                Step::Resolve => {
+                    let holders = level.resolve_keys(&keys).await?;
+                    let max_width =
+                        history.iter().map(|step| step.max_width).fold(u64::MAX, u64::min);
+                    return Ok(Some(IndexSlice { range, holders, max_width }));
+                }
             }
         }
     }
@@ -84,7 +117,14 @@ impl Level<'_> {
         .await?;
         let filters = stripes.into_iter().enumerate().map(|(index, buckets)| async move {
             let (channel, tree) = self.open_stripe(index);
-            find_shared_buckets(&channel, tree, buckets, self.memory).await
+            find_shared_values(
+                &channel,
+                tree,
+                buckets,
+                decision.list_refinement_bits(),
+                self.memory,
+            )
+            .await
         });
         let shared_buckets = try_join_all(filters).await?;
         let select_shared = move || {

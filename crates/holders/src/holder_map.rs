@@ -107,6 +107,11 @@ impl HolderMap {
         lists.flat_map(|(holders, _)| holders.get_listed_holders()).map(|holder| holder.0).collect()
     }
 
+    pub fn filter_codes(&self, is_kept: impl Fn(KeyCode) -> bool) -> Self {
+        let keys = self.iterate_indexes().filter(|key| is_kept(key.0));
+        Self::from_classes(keys, |index| Some(self.get_list(index).clone()))
+    }
+
     /// Returns the entries that list `rank`.
     pub fn select_rank(&self, rank: NodeId) -> Self {
         self.map_lists(|holders| holders.lists_rank(rank).then(|| holders.clone()))

@@ -94,10 +94,20 @@ impl KnownKeys {
     /// Rewrites every layer, unless `keys` is empty.
     pub fn without_keys(self, keys: &KeySet, memory: &IndexMemory) -> Result<Self> {
         if keys.is_empty() {
-            return Ok(self);
+            Ok(self)
+        } else {
+            self.filter_layers(|layer| layer.difference(keys), memory)
         }
+    }
+
+    /// Keeps the subset that `select_keys` returns for each layer.
+    pub fn filter_layers(
+        &self,
+        select_keys: impl Fn(&KeySet) -> KeySet,
+        memory: &IndexMemory,
+    ) -> Result<Self> {
         self.layers.iter().try_fold(Self::default(), |known, layer| {
-            known.with_keys(layer.keys.difference(keys).charge_memory(memory)?, memory)
+            known.with_keys(select_keys(&layer.keys).charge_memory(memory)?, memory)
         })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! An index covers several *sides*: the columns that hold one kind of identifier. Each rank keeps a
 //! [`HolderMap`] of those of its keys that another rank holds too; all other keys are private and
-//! never cross a link. [`build_index`] computes the maps of one *epoch*. [`synchronize_keys`]
+//! never cross a link. [`IndexBuilder`] computes the maps of one *epoch*. [`synchronize_keys`]
 //! corrects them for the *pending* keys that ranks have gained since then, and for deleted keys.
 //! [`Registrations`] resolve most pending keys before a query meets them.
 //!
@@ -10,9 +10,11 @@
 //! a rank that has since deleted the key, which costs a message and changes no answer.
 
 mod build;
+mod build_trees;
 mod directory;
 mod directory_changes;
 mod guesses;
+mod hash_range;
 mod holder_lookup;
 mod holder_map;
 mod holders;
@@ -30,12 +32,15 @@ mod shared_buckets;
 mod sides;
 mod summary;
 mod synchronize;
+mod update;
 mod wire;
 
-pub use build::build_index;
+pub use build::{IndexBuilder, IndexSlice};
+pub use build_trees::choose_build_trees;
 pub use directory::{KeyDirectory, fill_directory};
 pub use directory_changes::DirectoryState;
 pub use guesses::Registrations;
+pub use hash_range::HashRange;
 pub use holder_lookup::HolderLookup;
 pub use holder_map::HolderMap;
 pub use holders::Holders;

@@ -73,7 +73,7 @@ impl RankKeys {
     }
 
     /// Returns those of `keys` that have an entry in the map, without sides.
-    fn find_mapped(&self, keys: &KeySet) -> KeySet {
+    pub(crate) fn find_mapped(&self, keys: &KeySet) -> KeySet {
         let codes = keys.iter().filter(|(code, _)| self.holders.get(*code).is_some());
         KeySet::from_sorted(codes.map(|(code, _)| (code, Sides::default())))
     }

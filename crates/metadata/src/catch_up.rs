@@ -47,7 +47,7 @@ pub(crate) fn list_newer_publications(
         Some(&version) => entry.publication.version > version,
         None => {
             (entry.get_definition().is_none_or(IndexDefinition::is_domain) || entry.is_in_use())
-                && !matches!(entry.publication.content, Content::OversizeIndex)
+                && !matches!(entry.publication.content, Content::RefusedIndex(_))
         }
     });
     let (mut publications, mut byte_count) = (Vec::new(), 0);

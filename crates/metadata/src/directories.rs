@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::epochs::RETAINED_EPOCH_COUNT;
-use crate::leader::run_directory_job;
-use crate::{Metadata, MetadataId, Version};
+use crate::refresh_jobs::RefreshJobs;
+use crate::{Metadata, MetadataId, RefreshPriority, RefreshRequest, Version};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(60);
@@ -92,9 +92,13 @@ pub(crate) async fn maintain_directories(metadata: Arc<Metadata>) {
             }
             metadata.directories.insert_directory(id, version, KeyDirectory::default());
             let chunk_count = summary.encoded_bytes.div_ceil(CHUNK_BYTES).max(1) as usize;
-            if let Err(error) =
-                run_directory_job(&metadata, &entry.metadata_key, version, chunk_count).await
-            {
+            let (metadata_key, priority) =
+                ((*entry.metadata_key).clone(), RefreshPriority::Background);
+            let jobs = RefreshJobs {
+                metadata: &metadata,
+                request: &RefreshRequest { metadata_key, stale: None, priority },
+            };
+            if let Err(error) = jobs.fill_directory(version, chunk_count).await {
                 tracing::debug!(?error, "cannot fill the directory of a holder index");
                 metadata.directories.histories.lock().remove(&id);
                 has_failed = true;

@@ -22,8 +22,10 @@ use crate::requests::MetadataRequest;
 
 /// A column whose values have more holders on average gains little from an index.
 const MAX_HOLDER_COUNT: f64 = 4.0;
-/// The most holdings of a column beyond the first of each value. More take a build over a minute.
+/// The most holdings of a column beyond the first of each value, or their share of the values if that is
+/// more. Resolving further ones would take over a minute, and longer than the rest of the build.
 const MAX_SHARED_COUNT: u64 = 2_000_000;
+const SHARED_DIVISOR: u64 = 32;
 /// A column without a partner serves only groups and self-joins, which justify no larger index.
 const MAX_SINGLE_KEY_COUNT: u64 = 10_000_000;
 const MEASURED_HOME_COUNT: usize = 3;
@@ -145,7 +147,7 @@ fn has_few_holders(table: &TableStatistics, column: &ColumnStatistics) -> bool {
     table.fragment_row_counts.len() > 1
         && distinct_count > 0
         && key_count as f64 <= MAX_HOLDER_COUNT * distinct_count as f64
-        && key_count <= distinct_count + MAX_SHARED_COUNT
+        && key_count <= distinct_count + MAX_SHARED_COUNT.max(distinct_count / SHARED_DIVISOR)
         && !table.is_scattered(column)
 }
 

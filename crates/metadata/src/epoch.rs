@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use cutwise_holders::{
-    HolderMap, IndexMemory, KeySet, KnownKeys, MAX_SIDE_COUNT, RankKeys, Side, Sides, compute_keys,
+    HashRange, HolderMap, IndexMemory, KeySet, KnownKeys, MAX_SIDE_COUNT, RankKeys, Side, Sides,
+    compute_keys,
 };
 use cutwise_operators::LocalContext;
 use cutwise_runtime::Reservation;
@@ -79,6 +80,7 @@ pub(crate) struct SideScan {
     pub published_rows: Coverage,
     /// All keys of these rows are known or in `pending`.
     scanned_rows: Coverage,
+    /// In a partial epoch it also has known keys, so that all those epochs share its memory.
     pending: KeySet,
     /// The numbers of known keys and of live rows when the side last had no deleted key.
     pruned_counts: Option<(u64, u64)>,
@@ -223,6 +225,59 @@ impl LoadedKeys {
                 SideScan { pruned_counts, ..SideScan::new(Coverage::from_snapshot(&snapshot)) };
         }
         published
+    }
+
+    /// Returns the pending keys of all sides in `range`.
+    pub fn select_pending(&self, range: HashRange, memory: &IndexMemory) -> Result<KeySet> {
+        let sets = self.scans.iter().map(|scan| &scan.pending).filter(|keys| !keys.is_empty());
+        match Vec::from_iter(sets.map(|keys| range.select_keys(keys))) {
+            // The only set is charged already.
+            mut sets if sets.len() == 1 && range == HashRange::FULL => Ok(sets.remove(0)),
+            sets => KeySet::union_all(sets).charge_memory(memory),
+        }
+    }
+
+    /// Returns the partial epoch that also knows `keys`, whose entries are `holders`.
+    pub fn add_slice(
+        &self,
+        keys: KeySet,
+        holders: &HolderMap,
+        memory: &IndexMemory,
+    ) -> Result<Self> {
+        let map = Arc::new(self.get_holder_map().merge(holders));
+        Ok(Self {
+            holders: Some(ChargedHolders::from_base(self.holders.as_ref(), map, memory)?),
+            known: self.known.clone().with_keys(keys, memory)?,
+            scans: self.scans.clone(),
+        })
+    }
+
+    /// Returns the earlier partial epoch that ends with `range`. No row is scanned for it.
+    pub fn select_range(&self, range: HashRange, memory: &IndexMemory) -> Result<Self> {
+        let map = Arc::new(self.get_holder_map().filter_codes(|code| range.contains_code(code)));
+        Ok(Self {
+            holders: Some(ChargedHolders::from_base(None, map, memory)?),
+            known: self.known.filter_layers(|keys| range.select_keys(keys), memory)?,
+            ..Self::default()
+        })
+    }
+
+    /// Ends the last slice, which has scanned `context`. Keys that were written after their slice stay pending.
+    pub fn finish_build(
+        mut self,
+        definition: &IndexDefinition,
+        context: &LocalContext,
+        memory: &IndexMemory,
+    ) -> Result<Self> {
+        for (side, snapshot) in definition.list_snapshots(context, Sides::ALL) {
+            let scan = &mut self.scans[side.0];
+            scan.pending = self.known.find_unknown(&scan.pending).charge_memory(memory)?;
+            if scan.pending.is_empty() {
+                *scan = SideScan::new(Coverage::from_snapshot(&snapshot));
+            }
+            scan.pruned_counts = Some((self.known.count_keys(side), snapshot.count_live_rows()));
+        }
+        Ok(self)
     }
 
     /// Applies changes that another host of the rank has published from its own snapshot.

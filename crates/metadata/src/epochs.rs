@@ -120,6 +120,17 @@ impl EpochStore {
         epochs.push_front(epoch);
     }
 
+    pub fn remove_epochs(
+        &self,
+        metadata_id: MetadataId,
+        rank: NodeId,
+        is_removed: impl Fn(Version) -> bool,
+    ) {
+        if let Some(history) = self.histories.lock().get_mut(&(metadata_id, rank)) {
+            history.epochs.retain(|epoch| !is_removed(epoch.version));
+        }
+    }
+
     pub fn get_copy_state(&self, metadata_id: MetadataId, rank: NodeId) -> Arc<CopyState> {
         self.histories.lock().entry((metadata_id, rank)).or_default().copy_state.clone()
     }

@@ -4,6 +4,8 @@
 //! Each node saves its latest versions. A node that lacks one asks its neighbours and then the
 //! leader, which costs time only.
 
+mod build_progress;
+mod build_route;
 mod catch_up;
 mod coverage;
 mod directories;
@@ -13,6 +15,7 @@ mod epoch_copy;
 mod epochs;
 mod erasure;
 mod files;
+mod index_build;
 mod index_choice;
 mod index_definition;
 mod index_use;
@@ -23,6 +26,7 @@ mod persistence;
 mod preparation;
 mod rank_keys;
 mod refresh;
+mod refresh_jobs;
 mod registration;
 mod requests;
 mod statistics;
@@ -35,13 +39,14 @@ use cutwise_holders::{IndexSummary, Sides};
 use cutwise_job::JobNode;
 use cutwise_runtime::encode_message;
 use cutwise_topology::Tree;
-use cutwise_types::{NodeId, TableId};
+use cutwise_types::{Error, NodeId, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::build_progress::BuildProgress;
 use self::epochs::EpochStore;
 use self::files::MetadataFiles;
 pub use self::index_choice::NamedIndex;
@@ -96,7 +101,10 @@ pub struct Publication {
 pub enum Content {
     Table(Arc<TableStatistics>),
     Index(Arc<IndexSummary>),
-    OversizeIndex,
+    /// No query can use it yet.
+    PartialIndex(BuildProgress),
+    /// The build has failed, and would fail again.
+    RefusedIndex(Error),
 }
 
 /// The rows of a node's own fragment that a table's statistics describe.
@@ -211,7 +219,7 @@ impl Metadata {
     pub fn get_table(&self, table: TableId) -> Option<Arc<TableStatistics>> {
         match self.get_publication(&MetadataKey::Table(table))?.content {
             Content::Table(statistics) => Some(statistics),
-            Content::Index(_) | Content::OversizeIndex => None,
+            _ => None,
         }
     }
 

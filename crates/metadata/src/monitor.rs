@@ -18,28 +18,29 @@ use crate::{
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A query asks for a refresh at most this often; otherwise a node asks once per check.
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// A deleted value stays in the range of a column for about this long.
 const DELETION_REFRESH_INTERVAL: Duration = Duration::from_secs(45);
 const INDEX_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// Queries that were planned before its replacement may still name an index.
 const REPLACED_RETENTION: Duration = Duration::from_secs(60);
-/// After this long, an index that was too large is tried again.
-const OVERSIZE_RETENTION: Duration = Duration::from_secs(600);
+/// After this long, an index that was refused is tried again.
+const REFUSAL_RETENTION: Duration = Duration::from_secs(600);
 /// A node compares its versions with one neighbour at every this many checks.
 const CATCH_UP_CHECK_COUNT: u64 = 6;
 const MAX_INDEX_COUNT: usize = 256;
 /// The keys of a smaller replica are read within milliseconds of a failover.
 const MIN_SCANNED_REPLICA_ROW_COUNT: u64 = 200_000;
 
-/// Asks the leader for a new version of `metadata_id` without waiting for it.
+/// Asks the leader for a new or complete version of `metadata_id` without waiting for it.
 pub fn suggest_refresh(metadata: &Metadata, metadata_id: MetadataId) {
     let request = match metadata.entries.lock().get_mut(&metadata_id) {
         Some(entry) if entry.last_refresh_time.elapsed() >= MIN_REFRESH_INTERVAL => {
             entry.last_refresh_time = Instant::now();
             MetadataRequest::Refresh(RefreshRequest {
                 metadata_key: (*entry.metadata_key).clone(),
-                stale: Some(entry.publication.version),
+                stale: Some(entry.publication.version)
+                    .filter(|_| entry.publication.content.get_progress().is_none()),
                 priority: RefreshPriority::Background,
             })
         }
@@ -100,8 +101,8 @@ fn evict_entries(metadata: &Metadata) -> Vec<(MetadataId, Entry)> {
     retained.retain(|(id, entry)| {
         let is_expired = match entry.publication.content {
             Content::Table(_) => false,
-            Content::OversizeIndex => entry.last_refresh_time.elapsed() > OVERSIZE_RETENTION,
-            Content::Index(_) => {
+            Content::RefusedIndex(_) => entry.last_refresh_time.elapsed() > REFUSAL_RETENTION,
+            Content::Index(_) | Content::PartialIndex(_) => {
                 index_count += 1;
                 let retention = match entry.get_definition() {
                     Some(index) if domains.iter().any(|domain| domain.replaces_index(index)) => {
@@ -152,7 +153,8 @@ async fn is_stale(metadata: &Metadata, id: MetadataId, entry: &Entry) -> Result<
         (MetadataKey::Index(definition), Content::Index(_)) => {
             scan_index(metadata, id, definition, entry.publication.version).await
         }
-        _ => Ok(false),
+        // The leader may have been lost during the build.
+        (_, content) => Ok(content.get_progress().is_some()),
     }
 }
 

@@ -70,9 +70,9 @@ fn restore_manifest(metadata: &Metadata, manifest: Manifest) {
 async fn save_metadata(metadata: &Metadata, id: MetadataId) -> Result<()> {
     let _guard = metadata.persistence.file_lock.lock().await;
     let (entry, files) = (metadata.entries.lock().get(&id).cloned(), metadata.files.clone());
-    let is_oversize = |entry: &Entry| matches!(entry.publication.content, Content::OversizeIndex);
+    let is_refused = |entry: &Entry| matches!(entry.publication.content, Content::RefusedIndex(_));
     let Some(Entry { metadata_key, publication, own_rows, .. }) =
-        entry.filter(|entry| !is_oversize(entry))
+        entry.filter(|entry| !is_refused(entry))
     else {
         return run_blocking(move || files.remove_metadata(id)).await;
     };

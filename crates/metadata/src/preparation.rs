@@ -11,6 +11,7 @@ use cutwise_types::{Result, TableId, TableSchema};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
+use crate::build_progress::MAX_AWAITED_BUILD_TIME;
 use crate::domains::{describe_table, find_domains};
 use crate::leader::{RefreshPriority, obtain_publication};
 use crate::requests::MetadataRequest;
@@ -44,7 +45,12 @@ pub async fn prepare_all_metadata(metadata: &Arc<Metadata>) -> Result<()> {
     let metadata_keys = futures::stream::iter(metadata_keys).map(Ok);
     metadata_keys.try_for_each_concurrent(CONCURRENT_TABLE_COUNT, refresh_table).await?;
     // A query can do without any index, and the leader tries again.
-    if let Err(error) = prepare_indexes(metadata, RefreshPriority::Awaited).await {
+    let result = tokio::select! {
+        biased;
+        result = prepare_indexes(metadata, RefreshPriority::Awaited) => result,
+        error = metadata.wait_for_long_build(|_| true, || MAX_AWAITED_BUILD_TIME) => Err(error),
+    };
+    if let Err(error) = result {
         tracing::warn!(%error, "ANALYZE could not build every holder index");
     }
     Ok(())
@@ -94,6 +100,8 @@ async fn prepare_indexes(metadata: &Arc<Metadata>, priority: RefreshPriority) ->
             .map(Ok)
             .try_for_each_concurrent(CONCURRENT_INDEX_COUNT, build_index)
     };
+    // A partial domain does not yet cover the declared keys.
+    build_indexes(metadata.list_partial_indexes()).await?;
     let domains = find_domains(metadata, &catalog).await?.into_iter();
     build_indexes(domains.filter_map(|sources| metadata.define_domain(sources)).collect()).await?;
 

@@ -2,19 +2,20 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use cutwise_collective::Communicator;
 use cutwise_holders::{
-    DirectoryState, HolderMap, IndexSummary, PendingLimit, RankKeys, Sides, build_index,
+    DirectoryState, HolderMap, IndexBuilder, IndexSummary, PendingLimit, RankKeys, Sides,
     compute_keys, fill_directory, synchronize_keys,
 };
 use cutwise_job::{Failure, JobResult, Rank, Stale};
 use cutwise_operators::{FragmentSummary, summarize_fragment};
 use cutwise_runtime::run_compute;
-use cutwise_topology::Tree;
-use cutwise_types::{Result, TableId};
+
+use cutwise_types::{Error, Result, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::build_progress::Checkpoint;
+use crate::build_route::BuildRoute;
 use crate::epoch::{ChargedHolders, Epoch, LoadedKeys};
 use crate::epoch_copy::start_copy;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
@@ -31,15 +32,40 @@ pub struct RefreshProgram {
     pub method: Method,
 }
 
-/// How an index is refreshed.
 #[derive(Serialize, Deserialize)]
 pub enum Method {
+    GatherStatistics,
     /// Applies the changed keys to the epoch `base`, unless they take over `max_bytes`.
-    Fold { base: Version, max_bytes: usize, directory_state: DirectoryState },
-    /// Starts from no epoch, over the control tree and the encoded `extra_trees`.
-    Build { extra_trees: Vec<Bytes>, direct_key_count: u64 },
+    Fold {
+        base: Version,
+        max_bytes: usize,
+        directory_state: DirectoryState,
+    },
+    /// As a fold, for more keys. It leaves the new epoch without a directory.
+    Update {
+        route: BuildRoute,
+        base: Version,
+    },
+    /// Adds a slice to one of `checkpoints`, or to no epoch.
+    Build {
+        route: BuildRoute,
+        max_width: u64,
+        checkpoints: Vec<Checkpoint>,
+    },
     /// Sends the keys of the existing epoch to the leader's directory, and publishes nothing.
-    FillDirectory { chunk_count: usize },
+    FillDirectory {
+        chunk_count: usize,
+    },
+}
+
+/// One rank of a job that makes the epoch `version`.
+#[derive(Clone, Copy)]
+pub(crate) struct IndexRefresh<'a> {
+    pub metadata: &'a Arc<Metadata>,
+    pub rank: &'a Rank,
+    pub communicator: &'a Communicator,
+    pub definition: &'a IndexDefinition,
+    pub version: Version,
 }
 
 impl RefreshProgram {
@@ -49,160 +75,195 @@ impl RefreshProgram {
         rank: &Rank,
         communicator: &Communicator,
     ) -> JobResult<()> {
+        let version = self.version;
         let (content, own_rows) = match &self.metadata_key {
             MetadataKey::Table(table) => gather_statistics(rank, communicator, *table).await?,
             MetadataKey::Index(definition) => {
-                if let Method::FillDirectory { chunk_count } = self.method {
-                    self.send_known_keys(metadata, rank, communicator, definition, chunk_count)
-                        .await?;
-                    rank.deliver_answer(Default::default(), 0);
-                    return Ok(());
-                }
-                (self.refresh_index(metadata, rank, communicator, definition).await?, None)
+                let refresh = IndexRefresh { metadata, rank, communicator, definition, version };
+                let content = match &self.method {
+                    &Method::Fold { base, max_bytes, directory_state } => {
+                        refresh.fold_changes(base, max_bytes, directory_state).await?
+                    }
+                    Method::Update { route, base } => {
+                        refresh
+                            .update_entries(&route.create_builder(metadata, rank)?, *base)
+                            .await?
+                    }
+                    Method::Build { route, max_width, checkpoints } => {
+                        refresh
+                            .build_slice(
+                                &route.create_builder(metadata, rank)?,
+                                *max_width,
+                                checkpoints,
+                            )
+                            .await?
+                    }
+                    Method::FillDirectory { chunk_count } => {
+                        refresh.send_known_keys(*chunk_count).await?;
+                        rank.deliver_answer(Default::default(), 0);
+                        return Ok(());
+                    }
+                    Method::GatherStatistics => {
+                        return Err(Error::internal("an index has no table statistics").into());
+                    }
+                };
+                (content, None)
             }
         };
         if rank.id() == rank.node.id {
-            let publication = Publication { version: self.version, content };
-            metadata.store_publication(&self.metadata_key, publication, own_rows);
+            metadata.store_publication(
+                &self.metadata_key,
+                Publication { version, content },
+                own_rows,
+            );
         }
         rank.deliver_answer(Default::default(), communicator.get_logical_time());
         Ok(())
     }
+}
 
-    async fn send_known_keys(
-        &self,
-        metadata: &Metadata,
-        rank: &Rank,
-        channel: &Communicator,
-        definition: &IndexDefinition,
-        chunk_count: usize,
-    ) -> JobResult<()> {
+impl IndexRefresh<'_> {
+    async fn send_known_keys(&self, chunk_count: usize) -> JobResult<()> {
+        let Self { metadata, rank, communicator, definition, version } = *self;
         let mut known = Default::default();
         if holds_fragment(rank, definition, Sides::ALL) {
-            let keys = scan_rank_keys(metadata, rank, definition, Sides::default(), self.version);
+            let keys = scan_rank_keys(metadata, rank, definition, Sides::default(), version);
             known = keys.await?.ok_or(Failure::DISCONNECTED)?.1.known.clone();
         }
-        let directory = metadata.directories.find_directory(definition.compute_id(), self.version);
+        let directory = metadata.directories.find_directory(definition.compute_id(), version);
         let (tree, memory) = (&rank.control_tree, &metadata.epochs.memory);
-        Ok(fill_directory(channel, tree, known, chunk_count, directory, memory).await?)
+        Ok(fill_directory(communicator, tree, known, chunk_count, directory, memory).await?)
     }
 
     /// Derives the directory of the new epoch from that of `base`, if this node has it.
-    async fn extend_directory(&self, metadata: &Metadata, base: Version, entries: HolderMap) {
-        let (id, memory) = (self.metadata_key.compute_id(), metadata.epochs.memory.clone());
-        let Some(directory) = metadata.directories.find_directory(id, base) else { return };
+    async fn extend_directory(&self, base: Version, entries: HolderMap) {
+        let (id, directories) = (self.definition.compute_id(), &self.metadata.directories);
+        let Some(directory) = directories.find_directory(id, base) else { return };
+        let memory = self.metadata.epochs.memory.clone();
         match run_compute(move || directory.with_changes(&entries, &memory)).await {
-            Ok(directory) => metadata.directories.insert_directory(id, self.version, directory),
+            Ok(directory) => directories.insert_directory(id, self.version, directory),
             Err(error) => tracing::debug!(%error, "cannot keep the directory of a holder index"),
         }
     }
 
-    async fn refresh_index(
+    /// Makes the leader try its next alternative. Every rank must call it.
+    pub async fn reject_method<T>(&self) -> JobResult<T> {
+        self.rank.fail_on_coordinator(Stale::PendingKeys { index_position: 0 }.into()).await
+    }
+
+    async fn fold_changes(
         &self,
-        metadata: &Arc<Metadata>,
-        rank: &Rank,
-        communicator: &Communicator,
-        definition: &IndexDefinition,
+        base: Version,
+        max_bytes: usize,
+        directory_state: DirectoryState,
     ) -> JobResult<Content> {
-        let tree = &rank.control_tree;
-        let memory = metadata.epochs.memory.clone();
-        let mut state = self.read_changes(metadata, rank, definition).await?;
+        let Self { metadata, rank, communicator, definition, .. } = *self;
+        let (tree, metadata_id) = (&rank.control_tree, definition.compute_id());
+        let mut state = self.read_changes(base, directory_state, MAX_FOLDED_KEY_COUNT).await?;
         let keys = &mut state.keys;
-        match &self.method {
-            &Method::Fold { base, max_bytes, directory_state } => {
-                keys.directory_state = directory_state;
-                let directory = metadata.directories.find_directory(definition.compute_id(), base);
-                keys.directory = directory.filter(|_| directory_state != DirectoryState::Missing);
-                let limit = PendingLimit { key_count: MAX_FOLDED_KEY_COUNT, byte_count: max_bytes };
-                match synchronize_keys(communicator, tree, keys, Sides::ALL, limit).await? {
-                    Some(outcome) if outcome.is_registry_lost => {
-                        return rank.fail_on_coordinator(Failure::DISCONNECTED).await;
-                    }
-                    Some(outcome) => {
-                        if outcome.has_shared_keys {
-                            metadata.record_shared_keys(definition.compute_id());
-                        }
-                        keys.holders = outcome.holders;
-                        if let Some(entries) =
-                            outcome.changed_entries.filter(|_| keys.directory.is_some())
-                        {
-                            self.extend_directory(metadata, base, entries).await;
-                        }
-                    }
-                    None => {
-                        let failure = Stale::PendingKeys { index_position: 0 }.into();
-                        return rank.fail_on_coordinator(failure).await;
-                    }
-                }
-            }
-            Method::FillDirectory { .. } => unreachable!("filling a directory makes no epoch"),
-            Method::Build { extra_trees, direct_key_count } => {
-                let extra_trees =
-                    extra_trees.iter().map(|bytes| Tree::decode(bytes, &rank.catalog.topology));
-                let trees: Vec<Tree> =
-                    [Ok(tree.clone())].into_iter().chain(extra_trees).collect::<Result<_>>()?;
-                match build_index(communicator, &trees, &keys.pending, *direct_key_count, &memory)
-                    .await?
-                {
-                    Some(holders) => keys.holders = Arc::new(holders),
-                    None => return Ok(Content::OversizeIndex),
-                }
-            }
+        keys.directory_state = directory_state;
+        let directory = metadata.directories.find_directory(metadata_id, base);
+        keys.directory = directory.filter(|_| directory_state != DirectoryState::Missing);
+        let limit = PendingLimit { key_count: MAX_FOLDED_KEY_COUNT, byte_count: max_bytes };
+        let Some(outcome) = synchronize_keys(communicator, tree, keys, Sides::ALL, limit).await?
+        else {
+            return self.reject_method().await;
+        };
+        if outcome.is_registry_lost {
+            return rank.fail_on_coordinator(Failure::DISCONNECTED).await;
         }
-        let folded_call_count = keys.folded_call_count;
-        let (version, base) = (self.version, state.base.clone());
-        let (own_definition, context) = (definition.clone(), rank.local.clone());
-        let link_state = rank.node.mesh.get_link_state();
-        let key_count = state.keys.known.count_entries() / 4 + state.keys.pending.len();
-        let (epoch, summary) = compute_keys(key_count, move || {
-            let RankState { loaded, keys, pruned_sides, .. } = state;
-            let known = keys.known.with_keys(keys.pending, &memory)?;
-            let count_hops = |partner| link_state.get_hop_count(partner).map_or(1, u32::from);
-            let side_count = own_definition.iterate_sources(Sides::ALL).count();
-            let summary =
-                IndexSummary::new(context.rank, side_count, &known, &keys.holders, count_hops);
-            let holders =
-                ChargedHolders::from_base(loaded.holders.as_ref(), keys.holders, &memory)?;
-            let loaded =
-                loaded.publish_snapshot(holders, known, &own_definition, &context, pruned_sides);
-            Ok((Epoch::new(version, loaded.into()), summary))
-        })
-        .await?;
-        if holds_fragment(rank, definition, Sides::ALL) {
-            let metadata_id = definition.compute_id();
-            metadata.epochs.insert_epoch(metadata_id, rank.id(), epoch.clone());
-            if let Method::Fold { directory_state: DirectoryState::Complete { .. }, .. } =
-                self.method
+        if outcome.has_shared_keys {
+            metadata.record_shared_keys(metadata_id);
+        }
+        keys.holders = outcome.holders;
+        if let Some(entries) = outcome.changed_entries.filter(|_| keys.directory.is_some()) {
+            self.extend_directory(base, entries).await;
+        }
+        let (folded_call_count, base) = (keys.folded_call_count, state.base.clone());
+        self.publish_changes(state, |epoch| {
+            if matches!(directory_state, DirectoryState::Complete { .. })
                 && rank.id() == rank.node.id
             {
                 let base = base.as_deref().map(|base| (base, folded_call_count));
                 start_registration(metadata, metadata_id, epoch.clone(), base, tree.root);
             }
-            start_copy(metadata, rank, definition.clone(), epoch, base.map(|base| base.version));
-        }
-        // The summary arrives only after every rank has installed the epoch.
-        Ok(Content::Index(Arc::new(
-            communicator.all_reduce(tree, summary, IndexSummary::merge).await?,
-        )))
+        })
+        .await
     }
 
+    async fn update_entries(&self, builder: &IndexBuilder, base: Version) -> JobResult<Content> {
+        let mut state = self.read_changes(base, DirectoryState::Missing, usize::MAX).await?;
+        let Some(holders) = builder.update_index(self.communicator, &state.keys).await? else {
+            return self.reject_method().await;
+        };
+        state.keys.holders = holders;
+        self.publish_changes(state, |_| {}).await
+    }
+
+    /// Makes the pending keys of `state` known. Its holder map already has their entries.
+    async fn publish_changes(
+        &self,
+        state: RankState,
+        on_install: impl FnOnce(&Arc<Epoch>),
+    ) -> JobResult<Content> {
+        let RankState { base, loaded, keys, pruned_sides } = state;
+        let (definition, context) = (self.definition.clone(), self.rank.local.clone());
+        let memory = self.metadata.epochs.memory.clone();
+        let key_count = keys.known.count_entries() / 4 + keys.pending.len();
+        let loaded = compute_keys(key_count, move || {
+            let known = keys.known.with_keys(keys.pending, &memory)?;
+            let holders =
+                ChargedHolders::from_base(loaded.holders.as_ref(), keys.holders, &memory)?;
+            Ok(loaded.publish_snapshot(holders, known, &definition, &context, pruned_sides))
+        })
+        .await?;
+        let is_installed = holds_fragment(self.rank, self.definition, Sides::ALL);
+        self.publish_epoch(loaded, is_installed, base.map(|base| base.version), on_install).await
+    }
+
+    /// Installs `loaded` as the rank's part of the new epoch, unless it has none, and returns the summary
+    /// of all parts.
+    pub async fn publish_epoch(
+        &self,
+        loaded: LoadedKeys,
+        is_installed: bool,
+        base: Option<Version>,
+        on_install: impl FnOnce(&Arc<Epoch>),
+    ) -> JobResult<Content> {
+        let Self { metadata, rank, communicator, definition, version } = *self;
+        let (rank_id, link_state) = (rank.id(), rank.node.mesh.get_link_state());
+        let side_count = definition.iterate_sources(Sides::ALL).count();
+        let (known, holders) = (loaded.known.clone(), loaded.get_holder_map());
+        let summary = compute_keys(holders.len() / 4, move || {
+            let count_hops = |partner| link_state.get_hop_count(partner).map_or(1, u32::from);
+            Ok(IndexSummary::new(rank_id, side_count, &known, &holders, count_hops))
+        })
+        .await?;
+        if is_installed {
+            let epoch = Epoch::new(version, loaded.into());
+            metadata.epochs.insert_epoch(definition.compute_id(), rank_id, epoch.clone());
+            on_install(&epoch);
+            start_copy(metadata, rank, definition.clone(), epoch, base);
+        }
+        // The summary arrives only after every rank has installed the epoch.
+        let summary = communicator.all_reduce(&rank.control_tree, summary, IndexSummary::merge);
+        Ok(Content::Index(Arc::new(summary.await?)))
+    }
+
+    /// A rank that lacks the epoch `base` reads its keys only until it has over `max_count`.
     async fn read_changes(
         &self,
-        metadata: &Metadata,
-        rank: &Rank,
-        definition: &IndexDefinition,
+        base: Version,
+        directory_state: DirectoryState,
+        max_count: usize,
     ) -> Result<RankState> {
+        let Self { metadata, rank, definition, .. } = *self;
         if !holds_fragment(rank, definition, Sides::ALL) {
             return Ok(RankState::default());
         }
-        let (base, max_count) = match self.method {
-            Method::Fold { base, .. } => (
-                scan_rank_keys(metadata, rank, definition, Sides::ALL, base).await?,
-                MAX_FOLDED_KEY_COUNT,
-            ),
-            _ => (None, usize::MAX),
-        };
-        let Some((base, loaded)) = base else {
+        let Some((base, loaded)) =
+            scan_rank_keys(metadata, rank, definition, Sides::ALL, base).await?
+        else {
             let keys = reset_rank_keys(metadata, rank, definition, Sides::ALL, max_count).await?;
             return Ok(RankState { keys, pruned_sides: Sides::ALL, ..RankState::default() });
         };
@@ -211,11 +272,10 @@ impl RefreshProgram {
             .retain(|(side, snapshot)| loaded.needs_pruning(*side, snapshot.count_live_rows()));
         let key_count =
             if snapshots.is_empty() { loaded.count_pending_keys(Sides::ALL) } else { usize::MAX };
-        let calls = match self.method {
-            Method::Fold {
-                directory_state: DirectoryState::Complete { has_registry: true },
-                ..
-            } => base.registration.list_calls(rank.control_tree.root),
+        let calls = match directory_state {
+            DirectoryState::Complete { has_registry: true } => {
+                base.registration.list_calls(rank.control_tree.root)
+            }
             _ => Vec::new(),
         };
         let (definition, context) = (definition.clone(), rank.local.clone());

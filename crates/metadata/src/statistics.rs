@@ -35,7 +35,7 @@ impl FilledSlices {
 pub enum SetupPolicy {
     /// This many queries share the cost.
     Shared { query_count: u32 },
-    /// A missing or stale index is priced like one that is too large.
+    /// A missing or stale index is priced like one that is refused.
     NoBuilds { stale: Option<MetadataId> },
 }
 
@@ -78,8 +78,8 @@ impl Statistics for StatisticsView {
             let sides = (definition.find_side(source)?, definition.find_side(target)?);
             return Some(summary.get_statistics(sides.0, sides.1));
         }
-        let is_oversize = self.metadata.get_publication(&MetadataKey::Index(required)).is_some();
-        (is_oversize || matches!(self.setup_policy, SetupPolicy::NoBuilds { .. })).then_some(
+        let is_refused = self.metadata.find_refusal(&MetadataKey::Index(required)).is_some();
+        (is_refused || matches!(self.setup_policy, SetupPolicy::NoBuilds { .. })).then_some(
             HolderStatistics {
                 key_count: 1,
                 transfer_count: u64::MAX / 4,

@@ -6,7 +6,7 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_job::{Failure, JobResult, MeshView, ReplicaHosts};
 use cutwise_metadata::{MetadataKey, NamedIndex, RefreshPriority, Version, obtain_publication};
 use cutwise_planner::PlannedQuery;
-use cutwise_types::{Error, NodeSet, Result, SqlState};
+use cutwise_types::{Error, NodeSet, SqlState};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -68,16 +68,29 @@ impl QueryRun<'_> {
                     None => self.request_missing_metadata(&missing_indexes, mode).await,
                 }
             };
+            let builds = stale_index
+                .as_ref()
+                .map_or(&missing_indexes[..], |(key, _)| std::slice::from_ref(key));
+            let alternative = self.find_plan_without_builds(&catalog, &view, stale, mode);
             tokio::select! {
                 biased;
                 has_waited = obtain_indexes => if has_waited? {
                     self.record_step(start_time, "Wait for holder indexes".to_owned());
                     continue;
                 },
-                other = self.plan_without_builds(&catalog, &view, stale), if matches!(mode, Mode::Run | Mode::ExplainAnalyze) => {
+                other = self.abandon_builds(builds, alternative) => {
                     self.record_step(start_time, "Abandoned wait for holder indexes".to_owned());
-                    planned = Arc::new(other);
+                    planned = Arc::new(other?);
                 }
+            }
+            if let Some(refusal) = planned.refusal.as_ref().filter(|_| mode == Mode::Run)
+                && let Some(build) = self.metadata.describe_build(&self.tables)
+            {
+                return Err(Error::new(
+                    refusal.state,
+                    format!("{}; {}", refusal.message, build.message),
+                )
+                .into());
             }
             let indexes = self.name_indexes(&planned)?;
             return Ok(PlannedAttempt { catalog, view, hosts, planned, indexes });
@@ -117,9 +130,8 @@ impl QueryRun<'_> {
         metadata_keys: &[MetadataKey],
         mode: Mode,
     ) -> JobResult<bool> {
-        let missing_keys = metadata_keys
-            .iter()
-            .filter(|metadata_key| self.metadata.get_publication(metadata_key).is_none());
+        let missing_keys =
+            metadata_keys.iter().filter(|metadata_key| !self.metadata.is_published(metadata_key));
         let requests: Vec<_> = missing_keys
             .map(|metadata_key| self.refresh_metadata(metadata_key, None, mode))
             .collect();
@@ -128,12 +140,11 @@ impl QueryRun<'_> {
         Ok(request_count > 0)
     }
 
-    fn name_indexes(&self, planned: &PlannedQuery) -> Result<Vec<NamedIndex>> {
-        self.metadata.name_indexes(&planned.plan.root).map_err(|_| {
-            Error::new(
-                SqlState::LIMIT_EXCEEDED,
-                "the query's keys exceed a node's memory, or the holder index's limit of 40 million distinct or 6 million shared values",
-            )
+    fn name_indexes(&self, planned: &PlannedQuery) -> JobResult<Vec<NamedIndex>> {
+        self.metadata.name_indexes(&planned.plan.root).map_err(|missing_indexes| {
+            // Otherwise the index was evicted, or its new build has started, since the query was planned.
+            let refusal = missing_indexes.iter().find_map(|key| self.metadata.find_refusal(key));
+            refusal.map_or(Failure::DISCONNECTED, Failure::from)
         })
     }
 }

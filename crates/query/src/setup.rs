@@ -12,8 +12,9 @@ use std::time::Duration;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_execution::compute_shape;
 use cutwise_job::MeshView;
-use cutwise_metadata::{MetadataId, SetupPolicy};
+use cutwise_metadata::{MetadataId, MetadataKey, SetupPolicy};
 use cutwise_planner::{PlannedQuery, PlannerOptions};
+use cutwise_types::Result;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -99,35 +100,59 @@ impl QueryRun<'_> {
         }
     }
 
-    /// Returns a plan without missing indexes and the `stale` one, once the query has waited as long
-    /// as that plan takes. Never returns if there is none.
-    pub(crate) async fn plan_without_builds(
+    /// Returns a plan without missing indexes and the `stale` one, if `mode` may use one.
+    pub(crate) async fn find_plan_without_builds(
         &self,
         catalog: &Arc<CatalogSnapshot>,
         view: &MeshView,
         stale: Option<MetadataId>,
-    ) -> PlannedQuery {
-        let start_time = Instant::now();
-        if !is_eager(&self.request.options.planner)
-            && let Ok(planned) =
-                self.call_planner(catalog, view, SetupPolicy::NoBuilds { stale }).await
-            && planned.refusal.is_none()
-            && let Ok(indexes) = self.metadata.name_indexes(&planned.plan.root)
-            && indexes.iter().all(|index| Some(index.definition.compute_id()) != stale)
-            && let Ok(duration) = Duration::try_from_secs_f64(planned.prediction.seconds)
+        mode: Mode,
+    ) -> Option<PlannedQuery> {
+        if is_eager(&self.request.options.planner)
+            || !matches!(mode, Mode::Run | Mode::ExplainAnalyze)
         {
+            return None;
+        }
+        let planned =
+            self.call_planner(catalog, view, SetupPolicy::NoBuilds { stale }).await.ok()?;
+        let indexes = self.metadata.name_indexes(&planned.plan.root).ok()?;
+        let uses_stale = indexes.iter().any(|index| Some(index.definition.compute_id()) == stale);
+        (planned.refusal.is_none() && !uses_stale).then_some(planned)
+    }
+
+    /// Returns the `alternative` plan once the query has waited for the `builds` as long as that plan takes.
+    /// If a build would outlast the query's time limit, returns the plan at once, or else the remaining time.
+    pub(crate) async fn abandon_builds(
+        &self,
+        builds: &[MetadataKey],
+        alternative: impl Future<Output = Option<PlannedQuery>>,
+    ) -> Result<PlannedQuery> {
+        let start_time = Instant::now();
+        let planned = alternative.await;
+        let wait_for_plan_duration = async {
+            let Some(prediction) = planned.as_ref().map(|planned| &planned.prediction) else {
+                return pending().await;
+            };
+            let Ok(duration) = Duration::try_from_secs_f64(prediction.seconds) else {
+                return pending().await;
+            };
             // The plan shares its links with the running queries, which may have abandoned their waits too.
             let estimate_duration = || {
-                let work = Duration::from_secs_f64(
-                    planned.prediction.work_seconds.min(duration.as_secs_f64()),
-                );
+                let work =
+                    Duration::from_secs_f64(prediction.work_seconds.min(duration.as_secs_f64()));
                 duration.saturating_add(work.saturating_mul(self.admission.count_ranks() as u32))
             };
             while start_time.elapsed() < estimate_duration() {
                 sleep(estimate_duration().saturating_sub(start_time.elapsed())).await;
             }
-            return planned;
-        }
-        pending().await
+        };
+        let get_max_wait =
+            || self.get_time_limit().saturating_sub(self.request.origin.start_time.elapsed());
+        let refusal = tokio::select! {
+            biased;
+            () = wait_for_plan_duration => None,
+            error = self.metadata.wait_for_long_build(|key| builds.contains(key), get_max_wait) => Some(error),
+        };
+        planned.ok_or_else(|| refusal.expect("only a plan ends the wait without an error"))
     }
 }

@@ -52,6 +52,7 @@ mod roles;
 mod routed_writes;
 mod schema_changes;
 mod sessions;
+mod sliced_index;
 mod stages;
 mod stale_catalogs;
 mod statement_races;

@@ -1,15 +1,16 @@
 //! Compares the maps that the protocols compute with those computed from all keys in one place.
 
 mod registration;
+mod slices;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_collective::LocalNetwork;
 use cutwise_holders::{
-    HolderMap, Holders, IndexMemory, KeyCode, KeyDirectory, KeySet, KnownKeys, PendingLimit,
-    RankKeys, Side, Sides, Synchronization, build_index, fill_directory, search_nearby,
-    synchronize_keys,
+    HashRange, HolderMap, Holders, IndexBuilder, IndexMemory, IndexSlice, KeyCode, KeyDirectory,
+    KeySet, KnownKeys, PendingLimit, RankKeys, Side, Sides, Synchronization, fill_directory,
+    search_nearby, synchronize_keys,
 };
 use cutwise_runtime::MemoryBudget;
 use cutwise_topology::Tree;
@@ -70,6 +71,12 @@ fn assert_maps_are_exact(key_sets: &[KeySet], maps: &[&HolderMap]) {
     }
 }
 
+fn create_builder(trees: &[Tree], direct_key_count: u64, max_bucket_count: u64) -> IndexBuilder {
+    let trees = trees.to_vec();
+    let memory = IndexMemory::new(&MemoryBudget::unlimited());
+    IndexBuilder { trees, direct_key_count, max_bucket_count, memory }
+}
+
 /// Returns each rank's state at the new epoch, and the most bytes on one link.
 async fn build_epoch(
     trees: &[Tree],
@@ -79,10 +86,11 @@ async fn build_epoch(
     let network = &LocalNetwork::new(key_sets.len());
     let builds = (0..).zip(key_sets).map(|(rank, keys)| async move {
         let communicator = network.create_communicator(NodeId(rank));
-        let memory = IndexMemory::new(&MemoryBudget::unlimited());
-        let holders =
-            build_index(&communicator, trees, keys, direct_key_count, &memory).await?.unwrap();
-        let known = KnownKeys::default().with_keys(keys.clone(), &memory)?;
+        let builder = create_builder(trees, direct_key_count, u64::MAX);
+        let IndexSlice { range, holders, .. } =
+            builder.build_slice(&communicator, HashRange::FULL, keys).await?.unwrap();
+        assert_eq!(range, HashRange::FULL);
+        let known = KnownKeys::default().with_keys(keys.clone(), &builder.memory)?;
         cutwise_types::Result::Ok(RankKeys {
             holders: holders.into(),
             known,
