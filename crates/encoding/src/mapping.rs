@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use cutwise_types::simd::{find_min_max, map_slice, test_any};
+use cutwise_types::simd::{find_min_max, map_checked_pairs, map_slice, test_any};
 use cutwise_types::{Column, ColumnData, Text, find_set_indexes};
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,34 @@ impl IntegerMapping {
                 return None;
             }
         })
+    }
+
+    /// Maps further values as [`Self::map_column`] mapped earlier ones. Returns `None` unless this
+    /// mapping is one of integers or decimals, and represents all of `data`.
+    pub fn try_map_values(self, data: &ColumnData) -> Option<Vec<i64>> {
+        /// Adding this to a double under 2^51 leaves the nearest integer in the low bits of the sum.
+        const OFFSET: f64 = (3u64 << 51) as f64;
+        match (self, data) {
+            (Self::Integer, ColumnData::Integer(values)) => Some(values.clone()),
+            (Self::Decimal { scale }, ColumnData::Decimal { scale: data_scale, mantissas }) => {
+                (scale == *data_scale).then(|| mantissas.clone())
+            }
+            (
+                Self::DecimalDouble { scale } | Self::DecimalReal { scale },
+                ColumnData::Float(values),
+            ) => {
+                let (power, is_real) =
+                    (POWERS_OF_TEN[usize::from(scale)], self == Self::DecimalReal { scale });
+                map_checked_pairs(values, values, move |value, _| {
+                    let mantissa =
+                        (value * power + OFFSET).to_bits().wrapping_sub(OFFSET.to_bits()) as i64;
+                    let restored = mantissa as f64 / power;
+                    let restored = if is_real { round_to_real(restored) } else { restored };
+                    (mantissa, restored.to_bits() != value.to_bits())
+                })
+            }
+            _ => None,
+        }
     }
 
     /// The inverse of [`Self::map_column`].

@@ -10,7 +10,7 @@ use cutwise_algebra::{Combine, Plan, Recursive};
 use cutwise_expression::{Expr, Field, evaluate_predicate};
 use cutwise_types::{Batch, Error, Result};
 
-use crate::aggregate::{Aggregation, Aggregator, stream_aggregate};
+use crate::aggregate::{Aggregation, Aggregator, stream_aggregate, stream_first_groups};
 use crate::collector::collect_rows;
 use crate::join::stream_join;
 use crate::relation::get_column_ids;
@@ -124,6 +124,15 @@ pub(crate) fn stream_batches(
     }
 }
 
+/// As [`stream_batches`], but only the operators below the root get a profile.
+pub(crate) fn stream_unprofiled(
+    plan: &Plan,
+    context: &LocalContext,
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    run_operator(plan, &list_inputs(plan), context, &[], sink)
+}
+
 fn run_operator(
     plan: &Plan,
     inputs: &[Input<'_>],
@@ -161,8 +170,16 @@ fn run_operator(
         }
         Plan::Window(window) => stream_window(window, inputs[0], None, context, sink),
         Plan::Sort { keys, offset, limit, .. } if keys.is_empty() => {
-            let produce_rows = |sink: &mut Sink<'_>| inputs[0].stream_batches(context, &[], sink);
-            slice_stream(get_output_rows(*offset, *limit), sink, produce_rows)
+            let rows = get_output_rows(*offset, *limit);
+            let produce_rows = |sink: &mut Sink<'_>| match inputs[0] {
+                Input::Plan(Plan::Aggregate(aggregate))
+                    if aggregate.calls.is_empty() && limit.is_some() =>
+                {
+                    stream_first_groups(aggregate, rows.end, context, sink)
+                }
+                input => input.stream_batches(context, &[], sink),
+            };
+            slice_stream(rows.clone(), sink, produce_rows)
         }
         Plan::Sort { keys, offset, limit, .. } => {
             stream_sort(inputs[0], keys, get_output_rows(*offset, *limit), context, sink)

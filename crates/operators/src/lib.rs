@@ -1,8 +1,8 @@
 //! Synchronous, vectorized relational operators over the rows of one node.
 //!
-//! [`execute_local`] runs a whole subtree, and [`apply_operator`] one operator. This crate starts no
-//! thread, and its only I/O is to spill files. No result depends on the order in which input rows
-//! arrive.
+//! [`execute_local`] runs a whole subtree, and [`apply_operator`] one operator. A large aggregate
+//! also uses the node's idle cores. The only I/O is to spill files. No result depends on the order in
+//! which input rows arrive.
 
 mod aggregate;
 mod collector;
@@ -13,6 +13,7 @@ mod join;
 mod keys;
 mod limits;
 mod ordered;
+mod parallel;
 mod profile;
 mod relation;
 mod runtime_filter;

@@ -20,6 +20,10 @@ pub struct OperatorLimits {
     pub(crate) min_ordered_row_count: usize,
     /// An operator that uses the time order is abandoned when it holds more rows, keys or groups.
     pub(crate) ordered_state_row_count: usize,
+    /// The fewest rows that are worth a slice of an aggregate.
+    pub(crate) slice_row_count: usize,
+    /// The threads for which an aggregate is sliced, or `None` for one more than the idle cores.
+    pub(crate) thread_count: Option<usize>,
 }
 
 impl OperatorLimits {
@@ -34,7 +38,19 @@ impl OperatorLimits {
             resident_bytes: memory_bytes / 2,
             min_ordered_row_count: 1 << 16,
             ordered_state_row_count: 1 << 23,
+            slice_row_count: 1 << 19,
+            thread_count: None,
         }
+    }
+
+    /// Returns the limits for each of `thread_count` threads that share these.
+    pub(crate) fn divide_among(self, thread_count: usize) -> Self {
+        Self { table_bytes: self.table_bytes / thread_count, thread_count: Some(1), ..self }
+    }
+
+    /// Slices an aggregate of any size for `thread_count` threads. Only tests should call it.
+    pub fn force_slicing(self, thread_count: usize) -> Self {
+        Self { slice_row_count: 1, thread_count: Some(thread_count), ..self }
     }
 
     /// Makes every operator partition and spill an input of a few times `row_count` rows, which is

@@ -16,9 +16,9 @@ pub mod trace;
 
 pub use blocking::{run_blocking, run_inline_on_this_thread, set_simulated_disk_latency};
 pub use compute::{
-    MAX_COMPUTE_THREAD_COUNT, check_cancellation, clear_computation_state,
+    MAX_COMPUTE_THREAD_COUNT, check_cancellation, clear_computation_state, count_idle_cores,
     create_scratch_reservation, get_cancellation_flag, get_computation_state, is_in_computation,
-    run_compute, run_compute_unless, run_without_preemption, set_scratch_budget,
+    run_compute, run_compute_unless, run_tasks, run_without_preemption, set_scratch_budget,
     yield_if_preempted,
 };
 pub use content_cache::{ContentCache, Digest, compute_digest};

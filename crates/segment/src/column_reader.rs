@@ -169,6 +169,15 @@ impl<'a> ColumnReader<'a> {
     }
 }
 
+impl Segment {
+    /// Whether the blocks of the column hold indexes into a dictionary of integers.
+    pub fn has_integer_dictionary(&self, column_index: usize) -> bool {
+        self.get_layout(column_index).is_some_and(|layout| {
+            matches!(layout.format, ColumnFormat::IntegerDictionary(IntegerMapping::Integer, _))
+        })
+    }
+}
+
 fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {
     let expand_byte = |byte: u8| std::array::from_fn::<_, 8, _>(|index| byte >> index & 1 == 1);
     let mut flags = map_slice(bitmap, expand_byte).into_flattened();

@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 use std::ops::{Add, Mul, Neg, Sub};
 
-use dashu_base::{BitTest, DivRem, UnsignedAbs};
-use dashu_int::{IBig, UBig};
+use dashu_base::{BitTest, DivRem, Sign, UnsignedAbs};
+use dashu_int::{IBig, UBig, Word};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, SqlState};
@@ -112,6 +112,18 @@ impl ExactFloat {
     /// As in IEEE 754, a sum is -0 only if all of its terms are. A product or quotient never is.
     pub const NEGATIVE_ZERO: Self = Self::Finite { mantissa: IBig::ZERO, exponent: -1 };
 
+    /// As [`Self::new`], and faster.
+    #[inline]
+    pub fn from_small(mantissa: i128, exponent: i32) -> Self {
+        match mantissa.trailing_zeros() {
+            i128::BITS => Self::ZERO,
+            count => Self::Finite {
+                mantissa: (mantissa >> count).into(),
+                exponent: exponent + count as i32,
+            },
+        }
+    }
+
     /// Returns `mantissa * 2^exponent`.
     pub fn new(mantissa: IBig, exponent: i32) -> Self {
         match mantissa.trailing_zeros() {
@@ -157,6 +169,34 @@ impl ExactFloat {
             return Ok(-0.0);
         }
         self.divide(&Self::Finite { mantissa: IBig::ONE, exponent: 0 }, format)
+    }
+
+    /// As [`Self::divide`] for a double, without arbitrary precision. Returns `None` unless this is
+    /// finite and not -0, `divisor` is positive, and the result is zero or far from the limits.
+    #[inline]
+    pub fn divide_in_words(&self, divisor: u64) -> Option<f64> {
+        /// A quotient with this many bits or one more has the bits that decide its rounding.
+        const QUOTIENT_BIT_COUNT: i64 = 61;
+        const WORD_BITS: i64 = Word::BITS as i64;
+        let (mantissa, exponent) = self.get_parts()?;
+        let divisor_bit_count = i64::from(divisor.checked_ilog2()?) + 1;
+        let (sign, words) = mantissa.as_sign_words();
+        let Some(last_word) = words.last() else { return (exponent == 0).then_some(0.0) };
+        let bit_count = WORD_BITS * words.len() as i64 - i64::from(last_word.leading_zeros());
+        let shift = bit_count - divisor_bit_count - QUOTIENT_BIT_COUNT;
+        let shifted_words =
+            (0..).zip(words).map(|(index, &word)| match WORD_BITS * index - shift {
+                position @ 0.. => u128::from(word) << position,
+                position => u128::from(word).unbounded_shr(-position as u32),
+            });
+        let dividend = shifted_words.fold(0, |bits, word| bits | word);
+        let quotient = (dividend / u128::from(divisor)) as u64;
+        // The mantissa is odd, so a right shift drops a set bit.
+        let is_inexact = shift > 0 || quotient.wrapping_mul(divisor) != dividend as u64;
+        let exponent = Some(i64::from(exponent) + shift).filter(|exponent| exponent.abs() < 950)?;
+        let magnitude = (quotient | u64::from(is_inexact)) as i64 as f64
+            * f64::from_bits(((exponent + 1023) as u64) << 52);
+        Some(if sign == Sign::Negative { -magnitude } else { magnitude })
     }
 
     /// Rounds the exact quotient as [`Self::round`] does.

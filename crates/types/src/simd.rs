@@ -15,6 +15,11 @@ macro_rules! define_vectorized {
 }
 
 define_vectorized! {
+    /// Calls `work`, which must be marked `#[inline(always)]`.
+    pub fn run_vectorized<T, F: FnOnce() -> T>(work: F) -> T {
+        work()
+    }
+
     /// Appends `combine(left[i], right[i])` for each index of the shorter slice.
     pub fn extend_with_pairs<L: Copy, R: Copy, U, F: FnMut(L, R) -> U>(
         output: &mut Vec<U>,

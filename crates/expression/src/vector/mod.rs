@@ -10,6 +10,7 @@ mod cast;
 mod comparison;
 mod datetime;
 mod datum;
+mod finalize;
 mod interval;
 mod numeric;
 mod text;
@@ -171,6 +172,15 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
                 [left, right] => arithmetic::compute_binary_math(function, left, right),
                 _ => None,
             })?
+        }
+        (Finalize(crate::Finalizer::Average), [Datum::Column(counts), sums]) => {
+            finalize::compute_averages(counts, sums, call.result_type)?
+        }
+        (Cast, [Datum::Column(column)])
+            if (call.get_argument_type(0), call.result_type)
+                == (&DataType::ExactFloat, &DataType::Double) =>
+        {
+            finalize::divide_exact_floats(&column.data, |_| Some(1))?
         }
         (Cast, [Datum::Column(column)]) => {
             let (source, target) = (call.get_argument_type(0), call.result_type);

@@ -1,6 +1,8 @@
 //! Kernels for numerics that differ in scale or exceed 64 bits, as quotients do.
 
-use cutwise_types::{ColumnData, DataType, Rounding, SmallNumeric, Value};
+use std::borrow::Cow;
+
+use cutwise_types::{ColumnData, DataType, Rounding, SmallNumeric, Value, divide_decimals};
 
 use super::cast::{cast_data, rescale_mantissas};
 use super::datum::Datum;
@@ -36,6 +38,17 @@ impl<'a> Reader<'a> {
             Self::Decimals(mantissas, scale) => Some(SmallNumeric::new(mantissas[row], scale)),
             Self::Values(values) => values[row].as_numeric()?.to_small(),
             Self::Floats(values, digit_count) => SmallNumeric::from_float(values[row], digit_count),
+        }
+    }
+
+    /// Returns the mantissas and their scale, if they have one.
+    fn list_mantissas(self, row_count: usize) -> Option<(Cow<'a, [i64]>, u16)> {
+        match self {
+            Self::Constant(value) => {
+                Some((vec![value.mantissa.try_into().ok()?; row_count].into(), value.scale))
+            }
+            Self::Decimals(mantissas, scale) => Some((mantissas.into(), scale)),
+            Self::Values(_) | Self::Floats(..) => None,
         }
     }
 
@@ -80,6 +93,12 @@ fn collect_rows(
     })
 }
 
+/// See [`divide_decimals`].
+pub fn divide_mantissas(dividends: (&[i64], u16), divisors: (&[i64], u16)) -> Option<ColumnData> {
+    let quotients = divide_decimals(dividends, divisors)?;
+    collect_rows(quotients.scales.len(), |row| Some(quotients.get_value(row)))
+}
+
 /// `function` is an arithmetic operator or a comparison.
 pub fn combine_numerics(
     function: Function,
@@ -97,7 +116,12 @@ pub fn combine_numerics(
         Function::Add => combine!(checked_add),
         Function::Subtract => combine!(checked_sub),
         Function::Multiply => combine!(checked_mul),
-        Function::Divide => combine!(checked_div),
+        Function::Divide => {
+            let operands = left.list_mantissas(row_count).zip(right.list_mantissas(row_count));
+            operands
+                .and_then(|(left, right)| divide_mantissas((&left.0, left.1), (&right.0, right.1)))
+                .or_else(|| combine!(checked_div))
+        }
         Function::Modulo => None,
         _ => {
             let orderings =

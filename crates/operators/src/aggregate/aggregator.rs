@@ -4,7 +4,6 @@
 //! of other groups are partitioned by hash. Each partition is aggregated in the same way at the
 //! end. No state is spilled or merged, so this works for every aggregate function.
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -13,18 +12,13 @@ use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_types::simd::find_min_max;
 use cutwise_types::{Batch, Column, ColumnData, Error, Result, find_set_indexes};
 
-use super::Aggregation;
-use super::call::CallState;
-use super::shared::SharedExpressions;
+use super::{Aggregation, GroupStates};
 use crate::keys::{ABSENT, HashFilter, KeyTable};
 use crate::relation::take_indexes;
 use crate::scan::find_monotone_source;
 use crate::spill::{KeyHasher, RowWriter, select_partitions};
 use crate::stream::{CHUNK_ROW_COUNT, Flow, Sink, try_continue};
 use crate::{LocalContext, Reservation};
-
-/// A shorter chunk does not repay the search for shared expressions.
-const MIN_SHARING_ROW_COUNT: usize = 512;
 
 /// A table of composite keys that hardly repeat is full at this fraction of its limit. Filling it
 /// would cost several cache misses for each row, and save little.
@@ -37,13 +31,12 @@ pub(crate) struct Aggregator<'a> {
     calls: &'a [AggregateCall],
     /// The columns that `calls` read.
     input_columns: Vec<ColumnId>,
-    shared: OnceCell<Option<SharedExpressions>>,
     /// How many times the rows have been partitioned.
     depth: u32,
     groups: KeyTable,
     /// The rows that have updated `groups`.
     row_count: usize,
-    states: Vec<CallState<'a>>,
+    states: GroupStates<'a>,
     reservation: Reservation,
     overflow: Option<Box<Overflow<'a>>>,
 }
@@ -77,11 +70,10 @@ impl<'a> Aggregator<'a> {
             keys: &[],
             calls,
             input_columns: Vec::from_iter(BTreeSet::from_iter(inputs.flat_map(Expr::get_columns))),
-            shared: OnceCell::new(),
             depth: 0,
             row_count: 0,
             groups,
-            states: calls.iter().map(|call| CallState::new(call, has_keys, context)).collect(),
+            states: GroupStates::new(calls, has_keys, context),
             reservation: context.resources.memory.create_reservation(),
             overflow: None,
         }
@@ -124,11 +116,9 @@ impl<'a> Aggregator<'a> {
     pub(super) fn aggregate_singly(&self, rows: &Batch) -> Result<Batch> {
         let [mut output, inputs] = self.split_rows(rows);
         let groups = Vec::from_iter(0..rows.row_count as u32);
-        for call in self.calls {
-            let mut state = CallState::new(call, true, self.context);
-            state.add_chunk(&groups, groups.len(), &self.input_columns, &inputs)?;
-            output.columns.push(Arc::new(state.finish(groups.len())?));
-        }
+        let mut states = GroupStates::new(self.calls, true, self.context);
+        states.add_chunk(&groups, groups.len(), &self.input_columns, &inputs)?;
+        output.columns.extend(states.finish(groups.len())?);
         Ok(output)
     }
 
@@ -166,20 +156,8 @@ impl<'a> Aggregator<'a> {
 
     fn update_groups(&mut self, groups: &[u32], inputs: &Batch) -> Result<()> {
         let group_count = self.groups.key_count();
-        let mut state_bytes = self.groups.estimate_bytes();
-        let find_shared = || SharedExpressions::find(self.calls, &self.input_columns);
-        let (calls, columns, inputs) = if groups.len() >= MIN_SHARING_ROW_COUNT
-            && let Some(shared) = self.shared.get_or_init(find_shared)
-            && let Some(inputs) = shared.append_values(inputs)
-        {
-            (&shared.calls[..], &shared.columns, inputs)
-        } else {
-            (self.calls, &self.input_columns, inputs.clone())
-        };
-        for (state, call) in self.states.iter_mut().zip(calls) {
-            state.add_chunk_with(call, groups, group_count, columns, &inputs)?;
-            state_bytes += state.estimate_bytes();
-        }
+        self.states.add_chunk(groups, group_count, &self.input_columns, inputs)?;
+        let state_bytes = self.groups.estimate_bytes() + self.states.estimate_bytes();
         // The second half covers the next growth of the table.
         let limits = &self.context.resources.limits;
         let can_overflow = self.overflow.is_none() && self.groups.column_count() > 0;
@@ -224,14 +202,9 @@ impl<'a> Aggregator<'a> {
             Some(None) => self.groups = KeyTable::new(output.columns.len()),
             None => self.groups.clear(),
         }
-        for (state, call) in self.states.iter_mut().zip(self.calls) {
-            let state = std::mem::replace(state, CallState::new(call, true, self.context));
-            output.columns.push(Arc::new(state.finish(output.row_count)?));
-            if !call.is_mergeable() {
-                let byte_count = self.reservation.get_byte_count().max(output.estimate_bytes());
-                self.context.resize_reservation(&mut self.reservation, byte_count)?;
-            }
-        }
+        let states =
+            std::mem::replace(&mut self.states, GroupStates::new(self.calls, true, self.context));
+        output.columns.extend(states.finish(output.row_count)?);
         let byte_count = self.groups.estimate_bytes() + output.estimate_bytes();
         self.context.resize_reservation(&mut self.reservation, byte_count)?;
         if !output.is_empty() {

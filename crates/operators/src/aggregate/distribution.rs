@@ -82,6 +82,20 @@ impl PercentileFold {
         })
     }
 
+    /// Starts a group of `row_count` rows, and lists the positions in it that the result depends on.
+    pub fn list_positions(&mut self, row_count: u64) -> Result<impl Iterator<Item = u64>> {
+        self.start_group(row_count)?;
+        Ok(self.targets.iter().map(|target| target.0))
+    }
+
+    /// `get_value` returns the value at each of [`Self::list_positions`].
+    pub fn finish_with_values(&mut self, get_value: impl Fn(u64) -> Value) -> Result<Value> {
+        for (position, index) in self.targets.drain(..) {
+            self.neighbours[index] = get_value(position);
+        }
+        self.finish_group()
+    }
+
     /// Returns the zero-based position for each fraction, or `None` where the result is NULL.
     fn compute_positions(&self) -> Result<Vec<Option<f64>>> {
         let total = self.total_weight as f64;

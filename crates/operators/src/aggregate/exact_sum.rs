@@ -41,6 +41,7 @@ impl ExactSum {
         Ok(())
     }
 
+    #[inline]
     pub fn into_value(self, data_type: &DataType) -> Result<Value> {
         Ok(match self {
             Self::Empty => Value::Null,

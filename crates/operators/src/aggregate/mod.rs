@@ -2,29 +2,34 @@
 
 mod aggregator;
 mod bypass;
-mod call;
+mod count;
 mod distribution;
 mod exact_sum;
 mod extremum;
-mod fixed_point;
-mod lanes;
+mod limbs;
 mod list;
 mod ordered;
+mod selection;
 mod shared;
+mod states;
 mod sum;
+mod sum_evaluator;
+mod words;
 
 pub(crate) use aggregator::Aggregator;
 use bypass::Bypass;
-pub(crate) use call::{CallState, build_counts};
+pub(crate) use count::build_counts;
 use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{Batch, DataType, Result};
 pub(crate) use exact_sum::ExactSum;
 pub(crate) use list::ListFold;
 pub(crate) use ordered::{GroupFold, list_inputs};
+pub(crate) use states::GroupStates;
 
 use crate::LocalContext;
 use crate::ordered::{Outcome, aggregate_in_order, skip_emitted_rows};
+use crate::parallel::stream_in_slices;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
 use crate::scan::{MessagePass, ScanPipeline, aggregate_pipeline};
 use crate::stream::{Flow, Input, Producer, Sink, emit_batch, try_continue};
@@ -87,6 +92,12 @@ pub(crate) fn stream_aggregate(
     filters: &[RuntimeFilter],
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
+    if matches!(input, Input::Plan(_))
+        && filters.is_empty()
+        && let Some(flow) = stream_in_slices(aggregate, context, sink)?
+    {
+        return Ok(flow);
+    }
     let sink = &mut |groups| emit_batch(filter_groups(aggregate, filters, groups)?, sink);
     let sink: &mut Sink<'_> = match aggregate_in_order(aggregate, input, context, filters, sink)? {
         (Outcome::Finished(flow), _) => return Ok(flow),
@@ -136,6 +147,25 @@ pub(crate) fn filter_groups(
         }
     }
     Ok(groups)
+}
+
+/// Outputs `group_count` or more of the groups of `aggregate`, which has no calls, or else all. It
+/// reads the input only until it has those.
+pub(crate) fn stream_first_groups(
+    aggregate: &Aggregate,
+    group_count: usize,
+    context: &LocalContext,
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    let (aggregation, input) = (Aggregation::from(aggregate), Input::Plan(&aggregate.input));
+    let (mut aggregator, columns) =
+        (Aggregator::new(&aggregation, context), input.get_column_ids());
+    let _ = input.stream(context, &[], &mut |chunk| {
+        aggregator.add_chunk(&columns, &chunk)?;
+        let is_complete = aggregator.count_groups().is_some_and(|count| count >= group_count);
+        Ok(if is_complete { Flow::Break(()) } else { Flow::Continue(()) })
+    })?;
+    aggregator.finish(sink)
 }
 
 /// `columns` names the columns of `producer`. If the aggregation `is_optional`, it may output

@@ -1,326 +1,442 @@
 //! Exact grouped sums at the speed of machine integers.
 //!
-//! Each group has fixed-point sums whose units all groups share: one for each decimal scale, or a
-//! power of two for floats. What does not fit, because of its unit or an overflow, goes to the
-//! group's arbitrary-precision remainder.
+//! A sum is spread over words of the [`WordTable`], each with a unit that all groups share. What
+//! fits no unit goes to the group's arbitrary-precision remainder.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
-use cutwise_types::simd::{fold_slice, map_pairs, map_slice, test_any};
+use cutwise_types::simd::{fold_slice, map_pairs, map_slice};
 use cutwise_types::{
-    Column, ColumnData, DataType, ExactFloat, Numeric, Result, Value, decompose_float,
-    is_negative_zero,
+    Column, ColumnData, DataType, ExactFloat, LIMB_BIT_COUNT, Numeric, Quotients, Result, Value,
+    compute_power_of_ten, find_set_indexes,
 };
-use dashu_base::BitTest;
+use dashu_int::IBig;
 
 use super::exact_sum::ExactSum;
-use super::fixed_point::{FixedPointSums, FloatSplitter, Remainders, shift_exactly};
-use super::lanes::{MAX_LANE_ADDEND, has_few_groups, sum_in_lanes};
+use super::limbs::{BitRange, MAX_LIMB, Window, extract_limb, split_floats};
+use super::words::{Adder, WordTable};
+use crate::relation::replace_nulls;
+use crate::stream::CHUNK_ROW_COUNT;
 
-/// Numerics with further scales, such as quotients, are added in arbitrary precision.
-const MAX_SCALE_COUNT: usize = 4;
-/// A chunk with fewer rows for each group adds them directly, instead of a total for every group.
-const MIN_ROWS_PER_TOTAL: usize = 4;
+/// A sum with this many words gets none for a further scale or window.
+const MAX_WORD_COUNT: usize = 12;
 
 #[derive(Default)]
 pub(super) struct SumAccumulator {
-    /// The unit of each is a decimal scale.
-    decimal_sums: Vec<FixedPointSums<i64>>,
-    /// The unit of each is a binary exponent. The second has the rounding errors of products.
-    binary_sums: [Option<FixedPointSums<i128>>; 2],
-    remainders: Remainders,
+    limbs: Vec<Limb>,
+    /// The limbs for floats, once one is not zero.
+    window: Option<Window>,
+    /// The number of ordinary floats that were outside `window`.
+    outlier_count: usize,
+    scales: GroupScales,
+    /// The arbitrary-precision part of each group's sum. It is empty for most queries.
+    remainders: Vec<ExactSum>,
+}
+
+/// `word` counts multiples of `2^exponent / 10^scale`.
+struct Limb {
+    scale: u16,
+    exponent: i32,
+    word: usize,
 }
 
 impl SumAccumulator {
+    /// Excludes the words.
     pub fn estimate_bytes(&self) -> usize {
-        let decimal_bytes = self.decimal_sums.iter().map(FixedPointSums::estimate_bytes);
-        let binary_bytes = self.binary_sums.iter().flatten().map(FixedPointSums::estimate_bytes);
-        decimal_bytes.chain(binary_bytes).sum::<usize>() + self.remainders.estimate_bytes()
+        size_of_val(self.scales.levels.as_slice()) + size_of_val(self.remainders.as_slice())
     }
 
-    /// Adds `values`, none of which is NULL, to their `groups`.
-    pub fn add_values(
-        &mut self,
-        groups: &[u32],
-        group_count: usize,
-        values: &Column,
-    ) -> Result<()> {
-        if let Some(is_other) = mark_all_but_negative_zeros(values) {
-            // A fixed-point sum has no -0.
-            let mut other_groups = Vec::new();
-            for (&group, &is_other) in groups.iter().zip(&is_other) {
-                match is_other {
-                    true => other_groups.push(group),
-                    false => self
-                        .remainders
-                        .add_sum(group, ExactSum::Float(ExactFloat::NEGATIVE_ZERO))?,
-                }
-            }
-            if other_groups.is_empty() {
+    pub fn add_values(&mut self, adder: &mut Adder<'_>, values: &Arc<Column>) -> Result<()> {
+        let nulls = values.nulls.as_deref();
+        let values = match &values.data {
+            ColumnData::Integer(_) | ColumnData::Decimal { .. }
+                if self.try_add_decimals(adder, values) =>
+            {
                 return Ok(());
             }
-            return self.add_values(&other_groups, group_count, &values.filter(&is_other));
-        }
-        let values = match &values.data {
-            ColumnData::Integer(values) => {
-                return self.add_decimals(groups, group_count, values, 0);
-            }
-            ColumnData::Decimal { scale, mantissas } => {
-                return self.add_decimals(groups, group_count, mantissas, *scale);
-            }
-            ColumnData::Float(values) => return self.add_floats(0, groups, group_count, values),
+            ColumnData::Float(_) => return self.add_floats(adder, vec![values.clone()], nulls),
             ColumnData::Generic(values) => Cow::Borrowed(values),
             _ => Cow::Owned(values.to_values()),
         };
-        if let Some(floats) = values.iter().map(Value::as_exact_float).collect::<Option<Vec<_>>>() {
-            return self.add_exact_floats(groups, group_count, &floats);
+        let is_null = |row: usize| nulls.is_some_and(|nulls| nulls[row]);
+        let rows = || (0..values.len()).map(|row| Some(&values[row]).filter(|_| !is_null(row)));
+        let zero = ExactFloat::ZERO;
+        let floats = rows().map(|value| value.map_or(Some(&zero), Value::as_exact_float));
+        if let Some(floats) = floats.collect::<Option<Vec<_>>>() {
+            return self.add_exact_floats(adder, &floats, nulls);
         }
-        for (&group, value) in groups.iter().zip(values.iter()) {
-            self.remainders.add_sum(group, ExactSum::from_value(value.clone())?)?;
+        let numerics = rows().map(|value| value?.as_numeric()?.to_small());
+        let (mantissas, levels): (Vec<i128>, Vec<u16>) = numerics
+            .map(|value| value.map_or((0, 0), |value| (value.mantissa, value.scale + 1)))
+            .unzip();
+        let limbs = [2, 1, 0].map(|index| {
+            let extract = move |mantissa: i128| {
+                let magnitude = mantissa.unsigned_abs() >> (index * LIMB_BIT_COUNT);
+                (magnitude as u64 % MAX_LIMB) as i64 * mantissa.signum() as i64
+            };
+            (index * LIMB_BIT_COUNT, map_slice(&mantissas, extract))
+        });
+        let is_added = self.try_add_scaled(adder, &limbs, &levels);
+        for (row, value) in rows().enumerate().filter(|&(row, _)| !is_added || levels[row] == 0) {
+            if let Some(value) = value {
+                self.add_remainder(adder.groups[row], ExactSum::from_value(value.clone())?)?;
+            }
         }
         Ok(())
     }
 
-    /// Adds decimals with zeros for their NULLs, which is faster than removing those rows. Returns
-    /// false, and adds nothing, unless every group already has a value with their scale.
-    pub fn try_add_nullable(
+    /// Skips the rows in `nulls`. Returns false, and adds nothing, if there are too many scales.
+    pub fn try_add_quotients(
         &mut self,
-        groups: &[u32],
-        group_count: usize,
-        values: &Column,
-    ) -> Result<bool> {
-        let (mantissas, scale, nulls) = match (&values.data, &values.nulls) {
-            (ColumnData::Integer(values), Some(nulls)) => (values, 0, nulls),
-            (ColumnData::Decimal { scale, mantissas }, Some(nulls)) => (mantissas, *scale, nulls),
-            _ => return Ok(false),
-        };
-        let is_full = |sums: &FixedPointSums<i64>| {
-            sums.unit == i32::from(scale) && sums.has_all_groups(group_count)
-        };
-        if !self.decimal_sums.iter().any(is_full) {
-            return Ok(false);
-        }
-        let addends =
-            map_pairs(mantissas, nulls, |mantissa, is_null| if is_null { 0 } else { mantissa });
-        self.add_decimals(groups, group_count, &addends, scale).map(|()| true)
+        adder: &mut Adder<'_>,
+        quotients: Quotients,
+        nulls: Option<&[bool]>,
+    ) -> bool {
+        let levels = map_slice(&quotients.scales, |scale| scale + 1);
+        let levels = nulls.map(|nulls| replace_nulls(&levels, nulls, 0)).unwrap_or(levels);
+        self.try_add_scaled(adder, &[(LIMB_BIT_COUNT, quotients.high), (0, quotients.low)], &levels)
     }
 
-    /// Adds the exact products of `left` and `right`. Returns false, and adds nothing, if a product
-    /// is not the sum of two doubles.
-    pub fn add_products(
+    /// Adds one factor, or the exact product of two, for each row that is not in `nulls`.
+    pub fn add_floats(
         &mut self,
-        groups: &[u32],
-        group_count: usize,
-        left: &[f64],
-        right: &[f64],
-    ) -> Result<bool> {
-        /// The rounding error of a smaller product may underflow.
-        const MIN_PRODUCT: f64 = 1e-270;
-        let errors = map_pairs(left, right, |left, right| {
-            let product = left * right;
-            let is_exact = (product.abs() >= MIN_PRODUCT) | (left == 0.0) | (right == 0.0);
-            if is_exact { left.mul_add(right, -product) } else { f64::NAN }
-        });
-        if test_any(&errors, |error| !error.is_finite()) {
-            return Ok(false);
+        adder: &mut Adder<'_>,
+        mut factors: Vec<Arc<Column>>,
+        nulls: Option<&[bool]>,
+    ) -> Result<()> {
+        let clear_rows = |factors: &mut [Arc<Column>], is_cleared: &[bool]| {
+            for factor in factors {
+                let values = replace_nulls(get_floats(factor), is_cleared, 0.0);
+                *factor = Arc::new(ColumnData::Float(values).into());
+            }
+        };
+        nulls.inspect(|nulls| clear_rows(&mut factors, nulls));
+        let measure_rows = |rows: std::ops::Range<usize>| {
+            let measure = |factor: &Column| {
+                BitRange::from_floats(&get_floats(factor)[rows.clone()], factors.len() == 1)
+            };
+            let range = measure(&factors[0]);
+            match factors.get(1) {
+                Some(right) if Arc::ptr_eq(&factors[0], right) => range.multiply(range),
+                Some(right) => range.multiply(measure(right)),
+                None => range,
+            }
+        };
+        let mut range = measure_rows(0..adder.groups.len());
+        self.window = self.window.or_else(|| range.is_ordinary().then(|| Window::new(range)));
+        if self.can_add(range) {
+            self.scales.mark_rows(adder, 1, nulls);
+        } else {
+            let ranges =
+                Vec::from_iter((0..adder.groups.len()).map(|row| measure_rows(row..row + 1)));
+            let get_value = |row: usize| {
+                let values = factors.iter().map(|factor| ExactFloat::from(get_floats(factor)[row]));
+                values.reduce(|left, right| &left * &right).expect("there is a factor")
+            };
+            let is_outlier;
+            (range, is_outlier) = self.add_outliers(adder, &ranges, nulls, get_value)?;
+            clear_rows(&mut factors, &is_outlier);
         }
-        self.add_floats(
-            0,
-            groups,
-            group_count,
-            &map_pairs(left, right, |left, right| left * right),
-        )?;
-        if test_any(&errors, |error| error != 0.0) {
-            self.add_floats(1, groups, group_count, &errors)?;
+        let exponents = self.list_exponents(range);
+        if !exponents.is_empty() {
+            let words = exponents.iter().map(|&exponent| self.get_word(adder.table, 0, exponent));
+            let words = words.collect();
+            adder.add_term(words, MAX_LIMB, move |rows, blocks| {
+                let factors =
+                    (get_floats(&factors[0]), factors.get(1).map(|right| get_floats(right)));
+                split_floats(factors, rows, &exponents, blocks);
+            });
         }
-        Ok(true)
+        Ok(())
     }
 
-    pub fn finish(mut self, group_count: usize, data_type: &DataType) -> Result<Column> {
-        if let ([sums], [None, None]) = (&mut self.decimal_sums[..], &self.binary_sums)
-            && self.remainders.is_empty()
-            && matches!((data_type, sums.unit), (DataType::BigInt, 0) | (DataType::Numeric(_), _))
+    pub fn finish(
+        mut self,
+        table: &WordTable,
+        group_count: usize,
+        data_type: &DataType,
+    ) -> Result<Column> {
+        self.scales.levels.resize(group_count, 0);
+        if let ([Limb { scale, exponent: 0, word }], []) = (&self.limbs[..], &self.remainders[..])
+            && matches!((data_type, scale), (DataType::BigInt, 0) | (DataType::Numeric(_), _))
+            && self.scales.levels.iter().all(|&level| level == 0 || level == scale + 1)
+            && let Some(mantissas) = table.list_totals(*word)
         {
-            let (mantissas, nulls) = sums.take_sums_and_nulls(group_count);
             let data = match data_type {
                 DataType::BigInt => ColumnData::Integer(mantissas),
-                _ => ColumnData::Decimal { scale: sums.unit as u16, mantissas },
+                _ => ColumnData::Decimal { scale: *scale, mantissas },
             };
-            return Ok(Column::new(data, Some(nulls)));
+            return Ok(Column::new(data, Some(map_slice(&self.scales.levels, |level| level == 0))));
         }
-        if let ([], [Some(sums), None]) = (&self.decimal_sums[..], &mut self.binary_sums)
-            && self.remainders.is_empty()
-            && *data_type == DataType::ExactFloat
-        {
-            let (mantissas, nulls) = sums.take_sums_and_nulls(group_count);
-            let values =
-                mantissas.into_iter().zip(&nulls).map(|(mantissa, is_null)| match is_null {
-                    true => Value::Null,
-                    false => Value::ExactFloat(ExactFloat::new(mantissa.into(), sums.unit)),
-                });
-            return Ok(Column::new(ColumnData::Generic(values.collect()), Some(nulls)));
-        }
-        for sums in self.decimal_sums {
-            sums.move_to_remainders(&mut self.remainders)?;
-        }
-        for sums in self.binary_sums.into_iter().flatten() {
-            sums.move_to_remainders(&mut self.remainders)?;
-        }
-        self.remainders.into_sums(group_count).map(|sum| sum.into_value(data_type)).collect()
-    }
-
-    fn add_decimals(
-        &mut self,
-        groups: &[u32],
-        group_count: usize,
-        mantissas: &[i64],
-        scale: u16,
-    ) -> Result<()> {
-        let has_scale = |sums: &FixedPointSums<i64>| sums.unit == i32::from(scale);
-        if self.decimal_sums.len() < MAX_SCALE_COUNT && !self.decimal_sums.iter().any(has_scale) {
-            self.decimal_sums.push(FixedPointSums::new(scale.into()));
-        }
-        let to_sum = |row: usize| ExactSum::Numeric(Numeric::new(mantissas[row], scale));
-        let Some(sums) = self.decimal_sums.iter_mut().find(|sums| has_scale(sums)) else {
-            return (0..groups.len())
-                .try_for_each(|row| self.remainders.add_sum(groups[row], to_sum(row)));
+        let is_float = *data_type == DataType::ExactFloat;
+        let min_exponent = self.limbs.iter().map(|limb| limb.exponent).min().filter(|_| is_float);
+        let min_exponent = min_exponent.unwrap_or(0);
+        self.limbs.sort_by_key(|limb| limb.scale);
+        let list_totals = |group: usize, limbs: &[Limb], totals: &mut Vec<(i128, u32)>| {
+            totals.clear();
+            totals.extend(limbs.iter().map(|limb| {
+                (table.get_total(group, limb.word), (limb.exponent - min_exponent) as u32)
+            }));
         };
-        if let Some(totals) = sum_few_groups(groups, group_count, mantissas) {
-            return sums.add_totals(groups, totals, &mut self.remainders);
+        let totals = &mut Vec::new();
+        let mut compute_sum = |(group, &level): (usize, &u16)| {
+            let mut sum = match level.checked_sub(1) {
+                None => ExactSum::Empty,
+                Some(_) if is_float => {
+                    list_totals(group, &self.limbs, totals);
+                    ExactSum::Float(match join_small_totals(totals) {
+                        Some(mantissa) => ExactFloat::from_small(mantissa, min_exponent),
+                        None => ExactFloat::new(join_totals(totals), min_exponent),
+                    })
+                }
+                Some(scale) => {
+                    let parts = self.limbs.chunk_by(|left, right| left.scale == right.scale);
+                    let parts = parts.filter(|limbs| limbs[0].scale <= scale).map(|limbs| {
+                        list_totals(group, limbs, totals);
+                        join_totals(totals) * compute_power_of_ten((scale - limbs[0].scale).into())
+                    });
+                    ExactSum::Numeric(Numeric::new(parts.sum::<IBig>(), scale))
+                }
+            };
+            if let Some(remainder) = self.remainders.get(group) {
+                sum.merge(remainder)?;
+            }
+            sum.into_value(data_type)
+        };
+        let mut values = Vec::with_capacity(group_count);
+        for entry in self.scales.levels.iter().enumerate() {
+            values.push(compute_sum(entry)?);
         }
-        let addends = mantissas.iter().copied().map(Some);
-        sums.add_rows(groups, group_count, addends, to_sum, &mut self.remainders)
+        Ok(Column::from_values(values))
     }
 
-    fn add_floats(
+    /// Returns false, and adds nothing, if the scale gets no word.
+    fn try_add_decimals(&mut self, adder: &mut Adder<'_>, values: &Arc<Column>) -> bool {
+        let (mantissas, scale) = get_decimals(values);
+        if !self.accepts_scale(scale) {
+            return false;
+        }
+        self.scales.mark_rows(adder, scale + 1, values.nulls.as_deref());
+        let max_addend = bound_magnitudes(mantissas);
+        if max_addend > MAX_LIMB {
+            let nulls = values.nulls.as_deref();
+            let cleared = nulls.map(|nulls| replace_nulls(mantissas, nulls, 0));
+            let mantissas = cleared.as_deref().unwrap_or(mantissas);
+            let high = map_slice(mantissas, |mantissa| mantissa >> LIMB_BIT_COUNT);
+            let low = map_slice(mantissas, |mantissa| mantissa & (MAX_LIMB as i64 - 1));
+            self.add_limb(adder, scale, LIMB_BIT_COUNT, high);
+            self.add_limb(adder, scale, 0, low);
+        } else if let Some(nulls) = &values.nulls {
+            let word = self.get_word(adder.table, scale, 0);
+            adder.add_integers(word, max_addend, replace_nulls(mantissas, nulls, 0));
+        } else {
+            let (word, values) = (self.get_word(adder.table, scale, 0), values.clone());
+            adder.add_term(vec![word], max_addend, move |rows, blocks| {
+                blocks[0][..rows.len()].copy_from_slice(&get_decimals(&values).0[rows]);
+            });
+        }
+        true
+    }
+
+    /// Adds numerics, given as the exponent and the values of each limb. A row's level is its scale
+    /// plus one, or zero if it is skipped. Returns false, and adds nothing, if a scale gets no word.
+    fn try_add_scaled(
         &mut self,
-        index: usize,
-        groups: &[u32],
-        group_count: usize,
-        values: &[f64],
-    ) -> Result<()> {
-        let top_exponents = values
-            .iter()
-            .filter(|value| value.is_normal())
-            .map(|&value| decompose_float(value).1 + 53);
-        let sums =
-            prepare_binary_sums(&mut self.binary_sums[index], top_exponents, &mut self.remainders)?;
-        let (unit, splitter) = (sums.unit, FloatSplitter::new(sums.unit));
-        if group_count == 1
-            && let Some(total) = splitter.sum_values(values)
-        {
-            return sums.add_totals(groups, vec![total], &mut self.remainders);
+        adder: &mut Adder<'_>,
+        limbs: &[(i32, Vec<i64>)],
+        levels: &[u16],
+    ) -> bool {
+        let (mut distinct_levels, mut last_level) = (Vec::new(), 0);
+        loop {
+            let select_next =
+                move |next: u16, level| next.min(if level > last_level { level } else { u16::MAX });
+            last_level = fold_slice(levels, u16::MAX, select_next);
+            if last_level == u16::MAX {
+                break;
+            }
+            if !self.accepts_scale(last_level - 1) || distinct_levels.len() == MAX_WORD_COUNT / 2 {
+                return false;
+            }
+            distinct_levels.push(last_level);
         }
-        let halves = map_slice(values, move |value| splitter.split_value(value));
-        if has_few_groups(groups, group_count)
-            && !test_any(&halves, |halves| FloatSplitter::join_halves(halves).is_none())
-        {
-            let totals = sum_in_lanes(groups, group_count, &halves, |halves| halves).into_iter();
-            let totals = totals.map(|[high, low]| (high << FloatSplitter::LOW_BIT_COUNT) + low);
-            return sums.add_totals(groups, totals.collect(), &mut self.remainders);
+        let Some(&max_level) = distinct_levels.last() else { return true };
+        self.scales.mark_levels(adder, max_level, levels.iter().copied());
+        for level in distinct_levels {
+            for (exponent, values) in limbs {
+                let select = move |value, row_level| if row_level == level { value } else { 0 };
+                self.add_limb(adder, level - 1, *exponent, map_pairs(values, levels, select));
+            }
         }
-        let addends = halves.iter().zip(values).map(|(&halves, &value)| {
-            FloatSplitter::join_halves(halves).or_else(|| {
-                let (mantissa, exponent) = decompose_float(value);
-                shift_exactly(mantissa.into(), exponent, unit).filter(|_| value.is_finite())
-            })
-        });
-        sums.add_rows(
-            groups,
-            group_count,
-            addends,
-            |row| ExactSum::Float(values[row].into()),
-            &mut self.remainders,
-        )
+        true
     }
 
     fn add_exact_floats(
         &mut self,
-        groups: &[u32],
-        group_count: usize,
+        adder: &mut Adder<'_>,
         values: &[&ExactFloat],
+        nulls: Option<&[bool]>,
     ) -> Result<()> {
-        let parts = values.iter().map(|value| value.get_parts());
-        let top_exponents = (parts.clone().flatten().filter(|(mantissa, _)| !mantissa.is_zero()))
-            .map(|(mantissa, exponent)| exponent.saturating_add(mantissa.bit_len() as i32));
-        let sums =
-            prepare_binary_sums(&mut self.binary_sums[0], top_exponents, &mut self.remainders)?;
-        let unit = sums.unit;
-        let addends = parts.map(|parts| shift_exactly(parts?.0.try_into().ok()?, parts?.1, unit));
-        sums.add_rows(
-            groups,
-            group_count,
-            addends,
-            |row| ExactSum::Float(values[row].clone()),
-            &mut self.remainders,
-        )
-    }
-}
-
-/// Returns whether each of `values` differs from -0, or `None` if all do.
-fn mark_all_but_negative_zeros(values: &Column) -> Option<Vec<bool>> {
-    let is_other = |value: &Value| match value {
-        Value::Float(value) => !is_negative_zero(*value),
-        _ => !value.as_exact_float().is_some_and(ExactFloat::is_negative_zero),
-    };
-    match &values.data {
-        ColumnData::Float(values) if test_any(values, is_negative_zero) => {
-            Some(map_slice(values, |value| !is_negative_zero(value)))
+        let ranges = Vec::from_iter(values.iter().map(|value| BitRange::from_exact_float(value)));
+        let (range, is_outlier) =
+            self.add_outliers(adder, &ranges, nulls, |row| values[row].clone())?;
+        for exponent in self.list_exponents(range) {
+            let rows = values.iter().zip(&is_outlier);
+            let limbs = rows.map(|(value, &is_outlier)| match is_outlier {
+                true => 0,
+                false => extract_limb(value, exponent),
+            });
+            self.add_limb(adder, 0, exponent, limbs.collect());
         }
-        ColumnData::Generic(values) if !values.iter().all(is_other) => {
-            Some(values.iter().map(is_other).collect())
+        Ok(())
+    }
+
+    /// Adds the rows whose `ranges` are outside the window to the remainders, and marks the groups
+    /// of the others. Returns the range of those, and whether each row was outside.
+    fn add_outliers(
+        &mut self,
+        adder: &Adder<'_>,
+        ranges: &[BitRange],
+        nulls: Option<&[bool]>,
+        get_value: impl Fn(usize) -> ExactFloat,
+    ) -> Result<(BitRange, Vec<bool>)> {
+        let is_unsuitable =
+            self.outlier_count > CHUNK_ROW_COUNT && self.limbs.len() < MAX_WORD_COUNT;
+        if self.window.is_none() || is_unsuitable {
+            (self.window, self.outlier_count) =
+                (BitRange::find_typical(ranges).map(Window::new), 0);
         }
-        _ => None,
+        let is_outlier = map_slice(ranges, |range| !self.can_add(range));
+        for row in find_set_indexes(&is_outlier).into_iter().map(|row| row as usize) {
+            self.outlier_count += usize::from(ranges[row].is_ordinary());
+            self.add_remainder(adder.groups[row], ExactSum::Float(get_value(row)))?;
+        }
+        let is_skipped =
+            nulls.map(|nulls| map_pairs(nulls, &is_outlier, |left, right| left | right));
+        self.scales.mark_rows(adder, 1, Some(is_skipped.as_ref().unwrap_or(&is_outlier)));
+        let others = ranges.iter().zip(&is_outlier).filter(|(_, is_outlier)| !**is_outlier);
+        Ok((others.fold(BitRange::ZERO, |union, (&range, _)| union.unite(range)), is_outlier))
     }
-}
 
-/// Chooses a unit for values below `2^top_exponents` if `slot` has none, or one that fits badly.
-fn prepare_binary_sums<'a>(
-    slot: &'a mut Option<FixedPointSums<i128>>,
-    top_exponents: impl Iterator<Item = i32>,
-    remainders: &mut Remainders,
-) -> Result<&'a mut FixedPointSums<i128>> {
-    if let Some(sums) = slot.take_if(|sums| sums.has_unsuitable_unit()) {
-        sums.move_to_remainders(remainders)?;
+    fn can_add(&self, range: BitRange) -> bool {
+        self.window.map_or(range.is_zero(), |window| window.contains(range))
     }
-    Ok(slot.get_or_insert_with(|| {
-        FixedPointSums::new(FloatSplitter::choose_unit(top_exponents.max().unwrap_or(0)))
-    }))
-}
 
-/// Returns the sum of each group, or `None` if the groups are many or the values large.
-fn sum_few_groups(groups: &[u32], group_count: usize, values: &[i64]) -> Option<Vec<i64>> {
-    if group_count == 1 {
-        return Some(vec![sum_integers(values)?]);
+    fn list_exponents(&self, range: BitRange) -> Vec<i32> {
+        let window = self.window.filter(|_| !range.is_zero());
+        window.map_or(Vec::new(), |window| window.list_exponents(range))
     }
-    if MIN_ROWS_PER_TOTAL * group_count > groups.len() {
-        return None;
+
+    fn accepts_scale(&self, scale: u16) -> bool {
+        self.limbs.len() < MAX_WORD_COUNT || self.limbs.iter().any(|limb| limb.scale == scale)
     }
-    // Rows in time order use only the groups of their period, which have neighbouring ids.
-    let widen_range = |(min, max): (u32, u32), group: u32| (min.min(group), max.max(group));
-    let (first_group, last_group) = fold_slice(groups, (u32::MAX, 0), widen_range);
-    let mut totals = vec![0; group_count];
-    match totals.get_mut(first_group as usize..=last_group as usize)? {
-        [total] => *total = sum_integers(values)?,
-        totals
-            if has_few_groups(groups, totals.len())
-                && !test_any(values, |value| value.unsigned_abs() > MAX_LANE_ADDEND) =>
+
+    /// Allocates no word for `addends` that are all zero.
+    fn add_limb(&mut self, adder: &mut Adder<'_>, scale: u16, exponent: i32, addends: Vec<i64>) {
+        let max_addend = bound_magnitudes(&addends);
+        if max_addend > 0 {
+            let word = self.get_word(adder.table, scale, exponent);
+            adder.add_integers(word, max_addend, addends);
+        }
+    }
+
+    fn get_word(&mut self, table: &mut WordTable, scale: u16, exponent: i32) -> usize {
+        if let Some(limb) =
+            self.limbs.iter().find(|limb| (limb.scale, limb.exponent) == (scale, exponent))
         {
-            let offsets = map_slice(groups, move |group| group - first_group);
-            let sums = sum_in_lanes(&offsets, totals.len(), values, |value| [value]);
-            for (total, [sum]) in totals.iter_mut().zip(sums) {
-                *total = sum.try_into().ok()?;
+            return limb.word;
+        }
+        let word = table.allocate_word();
+        self.limbs.push(Limb { scale, exponent, word });
+        word
+    }
+
+    #[cold]
+    fn add_remainder(&mut self, group: u32, addend: ExactSum) -> Result<()> {
+        if self.remainders.len() <= group as usize {
+            self.remainders.resize(group as usize + 1, ExactSum::Empty);
+        }
+        self.remainders[group as usize].merge(&addend)
+    }
+}
+
+/// The greatest scale among the values in each group's words.
+#[derive(Default)]
+struct GroupScales {
+    /// The scale plus one, or zero for a group without a value.
+    levels: Vec<u16>,
+    max_level: u16,
+    /// Every earlier group has `max_level`.
+    first_lower_group: usize,
+}
+
+impl GroupScales {
+    /// Raises the group of each row to `level`, unless the row `is_skipped`.
+    fn mark_rows(&mut self, adder: &Adder<'_>, level: u16, is_skipped: Option<&[bool]>) {
+        match is_skipped {
+            None => self.mark_levels(adder, level, std::iter::repeat(level)),
+            Some(flags) => {
+                self.mark_levels(adder, level, flags.iter().map(|&flag| level * u16::from(!flag)))
             }
         }
-        _ => return None,
     }
-    Some(totals)
+
+    /// `row_levels` are at most `max_level`. Does no work for a row once all groups have that.
+    fn mark_levels(
+        &mut self,
+        adder: &Adder<'_>,
+        max_level: u16,
+        row_levels: impl Iterator<Item = u16>,
+    ) {
+        if max_level > self.max_level {
+            (self.max_level, self.first_lower_group) = (max_level, 0);
+        }
+        if self.first_lower_group < adder.group_count {
+            self.levels.resize(adder.group_count, 0);
+            let levels = self.levels.as_mut_slice();
+            for (&group, row_level) in adder.groups.iter().zip(row_levels) {
+                if levels[group as usize] < row_level {
+                    levels[group as usize] = row_level;
+                }
+            }
+            let later_levels = levels[self.first_lower_group..].iter();
+            self.first_lower_group +=
+                later_levels.take_while(|&&level| level == self.max_level).count();
+        }
+    }
 }
 
-/// Returns `None` on overflow. The halves of under 2^31 values cannot overflow separately.
-fn sum_integers(values: &[i64]) -> Option<i64> {
-    let add_halves =
-        |(high, low): (i64, i64), value: i64| (high + (value >> 32), low + (value & 0xffff_ffff));
-    let (high, low) = fold_slice(values, (0, 0), add_halves);
-    ((i128::from(high) << 32) + i128::from(low)).try_into().ok()
+fn get_floats(column: &Column) -> &[f64] {
+    let ColumnData::Float(values) = &column.data else { unreachable!("a factor has doubles") };
+    values
+}
+
+/// Returns the mantissas and the scale.
+fn get_decimals(column: &Column) -> (&[i64], u16) {
+    match &column.data {
+        ColumnData::Integer(values) => (values, 0),
+        ColumnData::Decimal { scale, mantissas } => (mantissas, *scale),
+        _ => unreachable!("the column has integers or decimals"),
+    }
+}
+
+/// Returns at least the greatest magnitude, and less than twice that.
+fn bound_magnitudes(values: &[i64]) -> u64 {
+    fold_slice(values, 0, |union, value| union | value.unsigned_abs())
+}
+
+/// Returns the sum of each total shifted left by its bit count.
+fn join_totals(totals: &[(i128, u32)]) -> IBig {
+    match join_small_totals(totals) {
+        Some(sum) => sum.into(),
+        None => totals.iter().map(|&(total, shift)| IBig::from(total) << shift as usize).sum(),
+    }
+}
+
+/// As [`join_totals`], but returns `None` on overflow.
+#[inline]
+fn join_small_totals(totals: &[(i128, u32)]) -> Option<i128> {
+    totals.iter().filter(|(total, _)| *total != 0).try_fold(0, |sum: i128, &(total, shift)| {
+        sum.checked_add(total.checked_shl(shift).filter(|shifted| shifted >> shift == total)?)
+    })
 }

@@ -198,7 +198,8 @@ impl<'a> HashJoin<'a> {
         };
         let keys = join.keys.iter().zip(probe_side.list_keys(&join.keys)).zip(&build_keys.columns);
         Vec::from_iter(keys.filter_map(|((key, probe_key), values)| {
-            let column = find_source_column(probe_key).filter(|_| !key.nulls_equal)?;
+            let column = find_source_column(probe_key)
+                .filter(|_| !key.nulls_equal || values.nulls.is_none())?;
             Some(create_filter(column, values.clone()))
         }))
     }

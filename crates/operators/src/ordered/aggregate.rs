@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::{Aggregate, AggregateCall, Plan, has_distinguishable_equal_values};
+use cutwise_algebra::{Aggregate, Plan, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_types::{Batch, Column, Result};
 
@@ -12,7 +12,7 @@ use super::{
     Attempt, BoxedCursor, Cursor, Outcome, Source, StateMemory, find_time_column, get_times,
 };
 use crate::LocalContext;
-use crate::aggregate::{CallState, filter_groups};
+use crate::aggregate::{GroupStates, filter_groups};
 use crate::keys::KeyTable;
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
@@ -131,7 +131,7 @@ struct OrderedAggregate<'a> {
     groups: std::ops::Range<u64>,
     group_keys: Vec<Batch>,
     key_bytes: usize,
-    states: Vec<CallState<'a>>,
+    states: GroupStates<'a>,
     /// The rows in `states`.
     row_count: usize,
     /// Whether the consumer accepts several rows for a group.
@@ -212,7 +212,7 @@ impl<'a> OrderedAggregate<'a> {
             self.group_keys.push(new_keys);
         }
         self.update_states(&groups, rows)?;
-        let state_bytes: usize = self.states.iter().map(CallState::estimate_bytes).sum();
+        let state_bytes = self.states.estimate_bytes();
         let table_bytes = self.keys.estimate_bytes() + size_of_val(self.latest_groups.as_slice());
         self.memory.reserve_state(self.count_groups(), table_bytes + self.key_bytes + state_bytes)
     }
@@ -220,9 +220,7 @@ impl<'a> OrderedAggregate<'a> {
     fn update_states(&mut self, groups: &[u32], rows: &Batch) -> Result<()> {
         let group_count = self.count_groups();
         self.row_count += rows.row_count;
-        self.states
-            .iter_mut()
-            .try_for_each(|state| state.add_chunk(groups, group_count, &self.columns, rows))
+        self.states.add_chunk(groups, group_count, &self.columns, rows)
     }
 
     /// Returns each row's index in `states`, and the rows that start a group.
@@ -261,11 +259,9 @@ impl<'a> OrderedAggregate<'a> {
             self.aggregate.group_by.len(),
             &std::mem::take(&mut self.group_keys),
         );
-        for state in
-            std::mem::replace(&mut self.states, create_states(self.aggregate, self.context))
-        {
-            output.columns.push(Arc::new(state.finish(group_count)?));
-        }
+        let states =
+            std::mem::replace(&mut self.states, create_states(self.aggregate, self.context));
+        output.columns.extend(states.finish(group_count)?);
         if self.keys.key_count() > MIN_CLEARED_KEY_COUNT.max(4 * group_count) {
             self.keys.clear();
             self.latest_groups.clear();
@@ -322,8 +318,6 @@ impl Cursor for OrderedAggregate<'_> {
     }
 }
 
-fn create_states<'a>(aggregate: &'a Aggregate, context: &'a LocalContext) -> Vec<CallState<'a>> {
-    let create_state =
-        |(_, call): &'a (ColumnId, AggregateCall)| CallState::new(call, true, context);
-    aggregate.calls.iter().map(create_state).collect()
+fn create_states<'a>(aggregate: &'a Aggregate, context: &'a LocalContext) -> GroupStates<'a> {
+    GroupStates::new(aggregate.calls.iter().map(|(_, call)| call), true, context)
 }

@@ -1,4 +1,4 @@
-//! Gives a message pass the id of each row's key instead of its values.
+//! Gives an aggregate or a message pass the id of each row's key instead of its values.
 //!
 //! In a segment with a dictionary, each entry is looked up once, and each row reads an array.
 
@@ -14,6 +14,8 @@ use crate::relation::replace_nulls;
 
 /// Encoder `i` of a scan outputs the column with this id plus `i`.
 pub(super) const FIRST_ENCODED_COLUMN: u32 = 1 << 31;
+/// The memory for a key with its translations.
+pub(super) const KEY_BYTES: usize = 128;
 
 #[derive(Clone)]
 pub(super) enum StoredKey {
@@ -90,6 +92,18 @@ impl KeyEncoder {
     pub fn encode_column(&mut self, values: &Column) -> Column {
         let ids = map_slice(&self.map_values(values), i64::from);
         Column { data: ColumnData::Integer(ids), nulls: values.nulls.clone() }
+    }
+
+    /// The inverse of [`Self::encode_column`], for an encoder of groups.
+    pub fn decode_column(&self, ids: &Column) -> Column {
+        let ColumnData::Integer(values) = &ids.data else { return Column::nulls(ids.len()) };
+        let indexes = map_slice(values, |id| id as u32);
+        let Some(nulls) = &ids.nulls else { return self.values.take_values(&indexes) };
+        let Some(first_row) = nulls.iter().position(|is_null| !is_null) else {
+            return Column::nulls(ids.len());
+        };
+        let values = self.values.take_values(&replace_nulls(&indexes, nulls, indexes[first_row]));
+        Column { nulls: Some(nulls.clone()), ..values }
     }
 
     /// `columns` starts with those of [`Self::list_scanned_columns`].

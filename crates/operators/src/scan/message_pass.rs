@@ -16,10 +16,10 @@ use cutwise_types::simd::{find_min_max, map_slice};
 use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
 use super::dense_key::DenseKey;
-use super::key_encoder::{KeyEncoder, StoredKey};
+use super::key_encoder::{KEY_BYTES, KeyEncoder, StoredKey};
 use super::part_scanner::{PartScan, ScanState, get_segment};
 use super::{ROW_ID_COLUMN, ScanPipeline, list_columns};
-use crate::aggregate::{CallState, aggregate_rows};
+use crate::aggregate::{Aggregation, GroupStates, aggregate_rows};
 use crate::execute::stream_batches;
 use crate::keys::{ABSENT, contains_absent};
 use crate::relation::{evaluate_all, take_indexes};
@@ -32,8 +32,7 @@ const MIN_TABLE_FRACTION: usize = 128;
 /// Translating whole dictionaries pays if at least one row in this many is selected, and one key in
 /// this many is in the message. Otherwise a hash join skips more work.
 const MAX_SELECTIVITY_RATIO: usize = 4;
-/// The memory for a key with its translations, and for a group's state of one call.
-const KEY_BYTES: usize = 128;
+/// The memory for a group's state of one call.
 const STATE_BYTES: usize = 32;
 
 pub(crate) struct MessagePass<'a> {
@@ -100,8 +99,8 @@ impl<'a> MessagePass<'a> {
         }
         let message = execute_local(self.message, context)?;
         let message_columns = message.get_column_ids();
-        let calls = self.aggregate.calls.iter().map(|(_, call)| call);
-        let input_ids = list_columns(calls.clone().flat_map(|call| call.list_expressions()));
+        let calls = Aggregation::from(self.aggregate).calls;
+        let input_ids = list_columns(calls.iter().flat_map(|call| call.list_expressions()));
         let outputs = self.pipeline.outputs.iter().filter(|(id, _)| input_ids.contains(id));
         let weight_indexes = Vec::from_iter(
             (0..message_columns.len()).filter(|&index| input_ids.contains(&message_columns[index])),
@@ -130,7 +129,7 @@ impl<'a> MessagePass<'a> {
         scanned_columns.extend(list_columns(outputs.clone()));
         let encoders = [join_encoder, group_encoder].map(RefCell::new);
         let mut scan_state = ScanState::new(&encoders);
-        let mut states = Vec::from_iter(calls.map(|call| CallState::new(call, true, context)));
+        let mut states = GroupStates::new(&calls, true, context);
         let mut groups = GroupSet::default();
         let conjuncts = &Vec::from_iter(&self.pipeline.conjuncts);
         let scan = PartScan { conjuncts, filters: &[], columns: &scanned_columns, context };
@@ -154,10 +153,8 @@ impl<'a> MessagePass<'a> {
                 Some(weight) => inputs.columns.push(weight.decode(&message_rows)),
                 None => inputs.columns.extend(weights.take(&message_rows).columns),
             }
-            for state in &mut states {
-                state.add_chunk(&group_ids, group_count, &columns, &inputs)?;
-            }
-            let state_bytes = state_bytes.max(states.iter().map(CallState::estimate_bytes).sum());
+            states.add_chunk(&group_ids, group_count, &columns, &inputs)?;
+            let state_bytes = state_bytes.max(states.estimate_bytes());
             context
                 .resize_reservation(&mut reservation, key_bytes + state_bytes)
                 .map(Flow::Continue)
@@ -165,9 +162,9 @@ impl<'a> MessagePass<'a> {
 
         let (keys, ids) = (encoders[1].borrow(), find_set_indexes(&groups.is_present));
         let mut output = keys.build_keys(&ids);
-        for state in states {
-            output.push(Arc::new(state.finish(keys.count_ids())?.take(&ids)));
-        }
+        output.extend(
+            states.finish(keys.count_ids())?.iter().map(|column| Arc::new(column.take(&ids))),
+        );
         emit_batch(Batch::new(output, ids.len()), sink).map(Some)
     }
 

@@ -5,6 +5,7 @@
 
 mod cache;
 mod dense_key;
+mod grouped_scan;
 mod key_encoder;
 mod key_lookup;
 mod message_pass;
@@ -12,6 +13,7 @@ mod ordered_scan;
 mod part_scanner;
 mod partials;
 mod pruning;
+mod ranges;
 mod sizing;
 
 pub use cache::{CacheStatistics, PartialCache};

@@ -18,9 +18,10 @@ use cutwise_expression::{ColumnId, Expr, Field, evaluate_predicate};
 use cutwise_segment::{
     BLOCK_ROW_COUNT, MIN_PARTIAL_ROWS_PER_GROUP, Part, SEGMENT_ROW_COUNT, Segment,
 };
-use cutwise_types::Result;
+use cutwise_types::{DataType, Result};
 
 use super::cache::{Partial, PartialDefinition, PartialKey};
+use super::grouped_scan::GroupedScan;
 use super::part_scanner::{PartScan, get_segment};
 use super::pruning::find_monotone_source;
 use super::{ScanPipeline, list_columns};
@@ -32,6 +33,8 @@ use crate::stream::{Flow, Sink, emit_batch};
 
 /// Columns are added to the keys only while this many rows per group are expected to remain.
 const MIN_ROWS_PER_EXTENDED_GROUP: usize = 24;
+/// An exact sum of doubles costs as much to output and to merge as fifty rows do to add.
+const MIN_ROWS_PER_FLOAT_GROUP: usize = 256;
 /// A missing partial is not computed if a scan would read under one in this many blocks.
 const SELECTIVE_SCAN_RATIO: usize = 4;
 
@@ -145,8 +148,17 @@ fn aggregate_parts<'a>(
     parts: impl IntoIterator<Item = &'a Part>,
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
-    let scan_parts = |sink: &mut Sink<'_>| scan.stream_parts(parts, sink);
-    aggregate_rows(aggregation, is_optional, scan.columns, scan_parts, scan.context, sink)
+    let grouped = GroupedScan::new(scan, aggregation, parts.into_iter().collect());
+    let scan_parts = |sink: &mut Sink<'_>| grouped.stream_rows(sink);
+    let sink = &mut |groups| sink(grouped.restore_keys(groups));
+    aggregate_rows(
+        &grouped.aggregation,
+        is_optional,
+        &grouped.columns,
+        scan_parts,
+        scan.context,
+        sink,
+    )
 }
 
 /// Returns the aggregation that computes partials, and the one that merges them. The columns of a
@@ -216,22 +228,28 @@ fn compute_partial(
     part: &Part,
     context: &LocalContext,
 ) -> Result<Partial> {
-    let columns = list_columns(definition.aggregation.list_expressions());
     let conjuncts: Vec<&Expr> = definition.conjuncts.iter().collect();
-    let scan = PartScan { conjuncts: &conjuncts, filters: &[], columns: &columns, context };
-    let mut aggregator = Aggregator::new(&definition.aggregation, context);
+    let scan = PartScan { conjuncts: &conjuncts, filters: &[], columns: &[], context };
+    let grouped = GroupedScan::new(&scan, &definition.aggregation, vec![part]);
+    let mut aggregator = Aggregator::new(&grouped.aggregation, context);
     let column_count = definition.aggregation.keys.len() + definition.aggregation.calls.len();
-    let outcome = scan.stream_parts([part], &mut |chunk| {
-        aggregator.add_chunk(&columns, &chunk)?;
+    let has_float_sum =
+        definition.aggregation.calls.iter().any(|call| call.data_type == DataType::ExactFloat);
+    let min_rows_per_group =
+        if has_float_sum { MIN_ROWS_PER_FLOAT_GROUP } else { MIN_PARTIAL_ROWS_PER_GROUP };
+    let outcome = grouped.stream_rows(&mut |chunk| {
+        aggregator.add_chunk(&grouped.columns, &chunk)?;
         let is_too_large = aggregator
             .count_groups()
-            .is_none_or(|count| count * MIN_PARTIAL_ROWS_PER_GROUP > part.row_count());
+            .is_none_or(|count| count * min_rows_per_group > part.row_count());
         Ok(if is_too_large { Flow::Break(()) } else { Flow::Continue(()) })
     });
     let collect_groups =
         || collect_rows(column_count, context, |sink: &mut Sink<'_>| aggregator.finish(sink));
     match outcome.and_then(|flow| flow.is_continue().then(collect_groups).transpose()) {
-        Ok(groups) => Ok(groups.map_or(Partial::Unusable, |(groups, _)| Partial::Groups(groups))),
+        Ok(groups) => Ok(groups.map_or(Partial::Unusable, |(groups, _)| {
+            Partial::Groups(grouped.restore_keys(groups))
+        })),
         // A data exception may come from a row that the query's other conjuncts exclude.
         Err(error) if error.state.as_str().starts_with("22") => Ok(Partial::Unusable),
         Err(error) => Err(error),

@@ -15,7 +15,7 @@ use cutwise_types::{Batch, Column, Error, Result, find_set_indexes};
 use super::frame::RowRanges;
 use super::rows::SortedRows;
 use super::sliding::slide_aggregate;
-use crate::aggregate::{CallState, build_counts, create_partial_call, list_inputs};
+use crate::aggregate::{GroupStates, build_counts, create_partial_call, list_inputs};
 use crate::relation::{evaluate_all, take_indexes};
 
 /// Frames within this many pages are computed from the concatenated rows.
@@ -99,14 +99,14 @@ fn aggregate_partials(
             let mut groups = Vec::with_capacity(rows.len());
             let ends = bounds[first + 1..end].iter().map(|&bound| bound as usize).chain([rows.end]);
             (0..).zip(ends).for_each(|(group, end)| groups.resize(end - rows.start, group));
-            let mut state = CallState::new(&partial_call, true, sorted.context);
+            let mut state = GroupStates::new([&partial_call], true, sorted.context);
             state.add_chunk(
                 &groups,
                 end - first,
                 sorted.columns,
                 &sorted.read_page(page_index)?,
             )?;
-            state.finish(end - first)
+            Result::Ok(Arc::unwrap_or_clone(state.finish(end - first)?.remove(0)))
         };
         partials.push(match &mut page_totals[page_index] {
             _ if end - first > 1 => compute_partials()?,

@@ -30,7 +30,7 @@ pub fn apply_each_operator(plan: &Plan, context: &LocalContext) -> Result<Relati
 }
 
 /// Returns the number of result rows.
-fn check_plan(plan: &Plan, contexts: &[LocalContext; 2], seed: u64) -> usize {
+pub fn check_plan(plan: &Plan, contexts: &[LocalContext; 2], seed: u64) -> usize {
     let normalize_order = |mut rows: Vec<Row>| {
         if !matches!(plan, Plan::Sort { .. }) {
             rows.sort_by(|left, right| {
@@ -84,6 +84,13 @@ fn check_plan(plan: &Plan, contexts: &[LocalContext; 2], seed: u64) -> usize {
         to_rows(execute_local(plan, &ordered_context)) == actual,
         "seed {seed}: depends on the use of time order:\n{plan}"
     );
+    for mut context in [contexts[0].clone(), spilling_context, ordered_context] {
+        context.resources.limits = context.resources.limits.force_slicing(3);
+        assert!(
+            to_rows(execute_local(plan, &context)) == actual,
+            "seed {seed}: depends on slicing:\n{plan}"
+        );
+    }
     actual.map_or(0, |rows| rows.len())
 }
 
@@ -116,6 +123,9 @@ fn random_scans_of_a_large_table_match_the_reference() {
             if generator.rng.random_bool(0.4) {
                 let dimension = generator.generate_scan(TableId(1));
                 plan = generator.add_join(plan, dimension, false);
+            }
+            if matches!(plan, Plan::Join(_)) && generator.rng.random() {
+                plan = generator.add_aggregate(plan);
             }
             check_plan(&generator.add_sort(plan), &contexts, seed);
         }

@@ -1,6 +1,6 @@
 //! The fixed-point paths of `SUM` agree with arbitrary-precision arithmetic.
 
-use cutwise_algebra::{AggregateCall, AggregateFunction, Plan};
+use cutwise_algebra::{AggregateCall, AggregateFunction, JoinKind, Plan};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, ExactFloat, Numeric, Value};
 use rand::{RngExt, SeedableRng};
@@ -87,6 +87,30 @@ fn sums_are_exact_if_each_chunk_has_few_of_many_groups() {
         let expected = starts.map(|start| Value::Integer((start..start + rows_per_group).sum()));
         assert!(expected.eq(sum_groups(&rows, DataType::BigInt, |value, _| value)));
     }
+}
+
+/// A word that takes these addends would overflow after half a million rows.
+#[test]
+fn sums_are_exact_beyond_the_range_of_a_word() {
+    const VALUE: i64 = (1 << 44) - 1;
+    let create_rows = |id, values: Vec<i64>| {
+        let rows = values.into_iter().map(|value| vec![Value::Integer(value)]).collect();
+        Plan::Values { fields: vec![Field::new(ColumnId(id), DataType::BigInt)], rows }
+    };
+    let pairs = create_rows(0, vec![VALUE; 1100]).join(
+        JoinKind::Inner,
+        create_rows(1, [0, 1].repeat(1000)),
+        Vec::new(),
+        None,
+    );
+    let [value, key] = [0, 1].map(|id| Expr::column(ColumnId(id), DataType::BigInt));
+    let call = AggregateCall::new(AggregateFunction::Sum, vec![value], DataType::Numeric(None));
+    let plan = pairs.aggregate(vec![(ColumnId(2), key)], vec![(ColumnId(3), call)]);
+    let expected = Value::Numeric(Numeric::new(i128::from(VALUE) * 1_100_000, 0));
+    assert_eq!(
+        get_sorted_rows(&plan, &create_context()),
+        [0, 1].map(|key| [Value::Integer(key), expected.clone()])
+    );
 }
 
 #[test]

@@ -1,6 +1,7 @@
 mod differential;
 mod exact_sums;
 mod generator;
+mod grouped_scans;
 mod key_lookups;
 mod large_joins;
 mod limits;

@@ -174,7 +174,10 @@ fn aggregate_rows(call: &AggregateCall, fields: &[Field], mut rows: Vec<Row>) ->
         _ if values.is_empty() => Value::Null,
         AggregateFunction::Sum if call.data_type == DataType::ExactFloat => {
             Value::ExactFloat(values.iter().fold(ExactFloat::NEGATIVE_ZERO, |sum, value| {
-                &sum + &value.as_float().unwrap().into()
+                &sum + &value
+                    .as_exact_float()
+                    .cloned()
+                    .unwrap_or_else(|| value.as_float().unwrap().into())
             }))
         }
         AggregateFunction::Sum => {

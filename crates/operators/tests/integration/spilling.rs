@@ -156,12 +156,16 @@ fn one_group_exceeds_memory() {
     let fraction = Expr::literal(Value::Float(0.25), DataType::Double);
     let mut quartile =
         AggregateCall::new(AggregateFunction::PercentileDisc, vec![fraction], DataType::BigInt);
-    quartile.order_by = sort_ascending(get_column(0));
+    // Values of 32 bits would fit the memory.
+    let factors = vec![get_column(0), Expr::bigint(1 << 32)];
+    quartile.order_by = sort_ascending(Expr::call(Function::Multiply, factors, DataType::BigInt));
     let distinct_sum = AggregateCall {
         is_distinct: true,
         ..create_sum(compute_remainder(get_column(0), 900_000))
     };
-    for (call, expected) in [(quartile, ROW_COUNT / 4 - 1), (distinct_sum, (0..900_000).sum())] {
+    for (call, expected) in
+        [(quartile, (ROW_COUNT / 4 - 1) << 32), (distinct_sum, (0..900_000).sum())]
+    {
         let plan = generate_numbers(0).aggregate(Vec::new(), vec![(ColumnId(5), call)]);
         assert_eq!(summarize_spilled_rows(plan, 5), [1, expected]);
     }

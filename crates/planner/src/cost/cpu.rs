@@ -1,8 +1,10 @@
 //! The CPU time of each local operator, on the node that has the most rows.
 
-use cutwise_algebra::{Aggregate, Join, Plan, RangeCondition};
-use cutwise_expression::Expr;
+use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Join, Plan, RangeCondition};
+use cutwise_expression::{Expr, Finalizer, Function};
 use cutwise_segment::{MAX_TEXT_DICTIONARY_LENGTH, MIN_PARTIAL_ROWS_PER_GROUP};
+use cutwise_types::DataType;
+use itertools::Itertools;
 
 use crate::alternative::PlanAlternative;
 use crate::estimation::profile::{ColumnProfile, Profile};
@@ -12,6 +14,17 @@ pub const VALUE_SECONDS: f64 = 1e-9;
 /// The time to sort, encode and decode one row of a message.
 pub const MESSAGE_ROW_SECONDS: f64 = 170e-9;
 const SORTED_ROW_SECONDS: f64 = 80e-9;
+/// The time to keep one value of a percentile, and to select among those of its group.
+const SELECTED_VALUE_SECONDS: f64 = 6e-9;
+const SELECTED_VALUE_BYTES: f64 = 8.0;
+/// The time to add one value to a count or a sum of decimals. Exact sums of doubles take a multiple.
+const ADDEND_SECONDS: f64 = 0.5e-9;
+/// The time to divide two numerics for a sum, and for any other use.
+const QUOTIENT_SECONDS: (f64, f64) = (4e-9, 20e-9);
+/// The time to output one group's exact sum of doubles and to round it, and to compute a variance
+/// or a correlation from such sums.
+const EXACT_RESULT_SECONDS: f64 = 30e-9;
+const STATISTIC_SECONDS: f64 = 700e-9;
 /// The time to add one entry to a hash table, and to output it.
 const ENTRY_SECONDS: f64 = 45e-9;
 /// The time to find one key in a hash table: the least, and the addition for a cache miss.
@@ -85,11 +98,51 @@ pub fn estimate_output_seconds(profile: &Profile) -> f64 {
     profile.get_largest_row_count() * profile.columns.len() as f64 * VALUE_SECONDS
 }
 
-fn is_scan_pipeline(alternative: &PlanAlternative) -> bool {
+pub fn is_scan_pipeline(alternative: &PlanAlternative) -> bool {
     match alternative.operator {
         Plan::Filter { .. } | Plan::Project { .. } => is_scan_pipeline(&alternative.inputs[0]),
         _ => matches!(alternative.operator, Plan::Scan(_)),
     }
+}
+
+fn is_quotient(expr: &Expr) -> bool {
+    matches!((expr.as_call(), expr.get_type()), (Some((Function::Divide, _)), DataType::Numeric(_)))
+}
+
+fn estimate_addend_seconds(call: &AggregateCall) -> f64 {
+    let argument = call.arguments.first().and_then(Expr::as_call);
+    match (&call.data_type, argument) {
+        (DataType::ExactFloat, Some((Function::Multiply, _))) => 4.0 * ADDEND_SECONDS,
+        (DataType::ExactFloat, _) => 2.0 * ADDEND_SECONDS,
+        _ => ADDEND_SECONDS,
+    }
+}
+
+/// Whether `call` is a percentile that needs no sort.
+fn is_selected_percentile(call: &AggregateCall) -> bool {
+    use AggregateFunction::{PercentileCont, PercentileDisc};
+    let has_fixed_width = |data_type: &DataType| data_type.is_number() || data_type.is_datetime();
+    matches!(call.function, PercentileCont | PercentileDisc)
+        && call.multiplicity.is_none()
+        && call.order_by.iter().all(|key| has_fixed_width(key.expr.get_type()))
+}
+
+/// The time for one row of the calls in the expressions of `operator` that cost far more than most.
+fn estimate_exact_arithmetic_seconds(operator: &Plan) -> f64 {
+    let mut seconds = 0.0;
+    for root in operator.list_expressions().into_iter().unique() {
+        let is_summed = matches!(operator, Plan::Aggregate(_)) && is_quotient(root);
+        seconds -= f64::from(is_summed) * (QUOTIENT_SECONDS.1 - QUOTIENT_SECONDS.0);
+        root.visit(&mut |expr| {
+            seconds += match expr.as_call() {
+                _ if is_quotient(expr) => QUOTIENT_SECONDS.1,
+                Some((Function::Finalize(Finalizer::Average), _)) => QUOTIENT_SECONDS.1,
+                Some((Function::Finalize(_), _)) => STATISTIC_SECONDS,
+                _ => 0.0,
+            }
+        });
+    }
+    seconds
 }
 
 pub struct CpuModel {
@@ -118,7 +171,9 @@ impl CpuModel {
             Plan::Window(_) => self.estimate_sort_seconds(output),
             _ => estimate_output_seconds(output),
         };
-        own_seconds + row_count * call_count * VALUE_SECONDS / 2.0
+        own_seconds
+            + row_count
+                * (call_count * VALUE_SECONDS / 2.0 + estimate_exact_arithmetic_seconds(operator))
     }
 
     /// The smaller input of a join is its hash table.
@@ -172,11 +227,25 @@ impl CpuModel {
         let period_counts =
             time_keys.map(|(_, key)| input.profile.estimate_expr(key).distinct_count);
         let active_count = group_count / period_counts.fold(1.0, f64::max);
-        let lookup_count = aggregate.group_by.len() as f64 + aggregate.calls.len() as f64 / 2.0;
-        let seconds = row_count * lookup_count * estimate_lookup_seconds(active_count)
-            + group_count * ENTRY_SECONDS;
-        if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) {
-            seconds + self.estimate_sort_seconds(&input.profile) / 2.0
+        let calls = Vec::from_iter(aggregate.calls.iter().map(|(_, call)| call));
+        let lookup_count = aggregate.group_by.len() as f64 + calls.len().min(1) as f64 / 2.0;
+        let exact_count =
+            calls.iter().filter(|call| call.data_type == DataType::ExactFloat).count();
+        let addend_seconds: f64 = calls.iter().copied().map(estimate_addend_seconds).sum();
+        let seconds = row_count
+            * (lookup_count * estimate_lookup_seconds(active_count) + addend_seconds)
+            + group_count * (ENTRY_SECONDS + exact_count as f64 * EXACT_RESULT_SECONDS);
+        let holistic = Vec::from_iter(calls.iter().copied().filter(|call| !call.is_mergeable()));
+        if !holistic.is_empty() {
+            let value_count =
+                row_count * holistic.iter().map(|call| &call.order_by).unique().count() as f64;
+            let can_select = holistic.iter().copied().all(is_selected_percentile)
+                && value_count * SELECTED_VALUE_BYTES <= self.memory_bytes as f64 / 2.0;
+            seconds
+                + match can_select {
+                    true => value_count * SELECTED_VALUE_SECONDS,
+                    false => self.estimate_sort_seconds(&input.profile) / 2.0,
+                }
         } else if active_count <= MAX_CACHED_GROUP_COUNT && is_scan_pipeline(input) {
             seconds * CACHED_COST_SHARE
         } else {

@@ -189,12 +189,13 @@ fn plan_holistic_calls(
     }
     let input = planner.distribute_plan(&aggregate.input)?.swap_remove(0);
     let keys = aggregate.group_by.iter().map(|(_, key)| key.clone()).collect_vec();
-    // A histogram of nearly unique values only adds work where no row has to move.
-    if input.is_partitioned_by(&keys) && !keys.is_empty() {
-        let operator =
-            Plan::default().aggregate(aggregate.group_by.clone(), aggregate.calls.clone());
-        alternatives.push(planner.apply_operator(operator, &input));
-    }
+    // A histogram only adds work for the groups whose rows need not move.
+    let operator = Plan::default().aggregate(aggregate.group_by.clone(), aggregate.calls.clone());
+    alternatives.extend(planner.apply_to_partitions(
+        &operator,
+        std::slice::from_ref(&input),
+        &keys,
+    ));
     let calls = || holistic.iter().map(|(_, call)| call);
     if let Some((rows, clamped)) = narrow_percentiles(planner, &input, &keys, value, None, calls())
     {

@@ -4,6 +4,7 @@ pub mod aggregate;
 pub mod directory;
 pub mod duplex_join;
 pub mod duplicates;
+pub mod first_groups;
 pub mod group_join;
 pub mod holder_exchange;
 pub mod join_placement;

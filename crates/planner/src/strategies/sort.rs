@@ -8,6 +8,7 @@ use cutwise_types::Result;
 use crate::alternative::PlanAlternative;
 use crate::planner::Planner;
 use crate::strategies::duplicates::plan_limited_copies;
+use crate::strategies::first_groups::plan_first_groups;
 use crate::strategies::prefix_join::plan_prefix_join;
 use crate::strategies::top_groups::plan_top_groups;
 
@@ -44,6 +45,9 @@ pub fn plan_top_rows(
         || inputs[0].cost.transfer_seconds > 3.0 * inputs[0].cost.latency_seconds;
     if let Some(key) = keys.first().filter(|_| is_slow && planner.options.threshold_top_k) {
         inputs.extend(plan_top_groups(planner, input, key, limit)?);
+    }
+    if keys.is_empty() {
+        inputs.extend(plan_first_groups(planner, input, limit)?);
     }
     let inputs: Vec<_> =
         inputs.iter().map(|input| keep_top_rows(planner, input, keys, limit)).collect();

@@ -56,6 +56,14 @@ impl CoreQueue {
         receiver.await.expect("a waiter is removed only to receive a core")
     }
 
+    pub fn count_idle_cores(&self) -> usize {
+        self.state.lock().idle_core_count
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.state.lock().waiters.is_empty()
+    }
+
     pub fn has_waiter_before(&self, priority: Priority) -> bool {
         self.state.lock().waiters.range(..priority).next().is_some()
     }

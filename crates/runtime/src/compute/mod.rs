@@ -8,6 +8,7 @@
 mod cores;
 mod preemption;
 mod scope;
+mod tasks;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use self::scope::{
     check_cancellation, clear_computation_state, create_scratch_reservation, get_cancellation_flag,
     get_computation_state, is_in_computation, set_scratch_budget,
 };
+pub use self::tasks::{count_idle_cores, run_tasks};
 use crate::blocking::{join_task, runs_inline};
 use crate::trace::{WorkKind, WorkTimer};
 
@@ -91,11 +93,11 @@ impl Scheduler {
         AbortOnDropHandle::new(tokio::spawn(async move { self.run_computation(work).await }))
     }
 
-    async fn run_computation(&self, work: Work) {
+    async fn run_computation(self: &Arc<Self>, work: Work) {
         let thread = self.threads.clone().acquire_owned().await;
         let sequence = self.cores.allocate_sequence();
         let mut core = self.cores.acquire_core(Priority { level: 0, sequence }).await;
-        let switch = PreemptionSwitch::default();
+        let switch = PreemptionSwitch::new(self);
         let work = switch.control_work(work);
         let completion = join_task(tokio::task::spawn_blocking(|| {
             work();

@@ -2,10 +2,12 @@
 
 use std::any::Any;
 use std::cell::RefCell;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
+
+use super::Scheduler;
 
 use crate::trace::{ThreadWait, measure_thread_wait};
 
@@ -15,6 +17,7 @@ thread_local! {
 
 #[derive(Default)]
 struct State {
+    scheduler: Weak<Scheduler>,
     is_preempted: Mutex<bool>,
     resumption: Condvar,
     /// Whether the computation is in [`run_without_core`].
@@ -24,10 +27,13 @@ struct State {
 }
 
 /// Dropping it resumes the computation, so that a cancelled one can end.
-#[derive(Default)]
 pub(super) struct PreemptionSwitch(Arc<State>);
 
 impl PreemptionSwitch {
+    pub fn new(scheduler: &Arc<Scheduler>) -> Self {
+        Self(Arc::new(State { scheduler: Arc::downgrade(scheduler), ..State::default() }))
+    }
+
     pub fn set_preempted(&self, is_preempted: bool) {
         *self.0.is_preempted.lock() = is_preempted;
         self.0.resumption.notify_one();
@@ -66,6 +72,11 @@ pub fn yield_if_preempted() {
 /// Whether this thread runs only one computation, which holds no lock that others wait for.
 pub(crate) fn can_block_thread() -> bool {
     CURRENT_STATE.with_borrow(Option::is_some)
+}
+
+/// Returns the scheduler of this computation, if it can block its thread.
+pub(super) fn get_scheduler() -> Option<Arc<Scheduler>> {
+    CURRENT_STATE.with_borrow(|state| state.as_ref()?.scheduler.upgrade())
 }
 
 /// Keeps the result of `create` until this computation ends. Does nothing if it has one already,

@@ -73,16 +73,28 @@ pub(super) struct ComputationScope(Arc<AtomicBool>);
 impl ComputationScope {
     /// `work` must not panic.
     pub fn enclose_work<T, F: FnOnce() -> T>(&self, work: F) -> impl FnOnce() -> T + use<T, F> {
-        let (budget, is_cancelled) = (BUDGET.with_borrow(MemoryBudget::clone), self.0.clone());
-        move || {
-            let previous =
-                (BUDGET.replace(budget), IS_CANCELLED.replace(Some(is_cancelled)), STATE.take());
-            let output = work();
-            BUDGET.set(previous.0);
-            IS_CANCELLED.set(previous.1);
-            STATE.replace(previous.2);
-            output
-        }
+        enclose_with_flag(self.0.clone(), work)
+    }
+}
+
+/// Gives `work`, which must not panic, the budget and the cancellation of the current computation.
+pub(super) fn enclose_in_current_scope<T>(work: impl FnOnce() -> T) -> impl FnOnce() -> T {
+    enclose_with_flag(get_cancellation_flag(), work)
+}
+
+fn enclose_with_flag<T>(
+    is_cancelled: Arc<AtomicBool>,
+    work: impl FnOnce() -> T,
+) -> impl FnOnce() -> T {
+    let budget = BUDGET.with_borrow(MemoryBudget::clone);
+    move || {
+        let previous =
+            (BUDGET.replace(budget), IS_CANCELLED.replace(Some(is_cancelled)), STATE.take());
+        let output = work();
+        BUDGET.set(previous.0);
+        IS_CANCELLED.set(previous.1);
+        STATE.replace(previous.2);
+        output
     }
 }
 

@@ -5,6 +5,7 @@
 //! proportional to the smaller computation, so small ones pass large ones that wait.
 //! See journal/bounded-operators.md.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -67,9 +68,11 @@ impl MemoryBudget {
         }
         hold_guard(|| Registration::new(self));
         let accounts = pool.computations.accounts.lock();
-        let sizes = accounts.iter().filter_map(|account| {
-            Some((account.upgrade()?.used_bytes.load(Ordering::Relaxed), account.as_ptr()))
-        });
+        // The helpers of a computation register its account again.
+        let sizes = BTreeMap::from_iter(accounts.iter().filter_map(|account| {
+            Some((account.as_ptr(), account.upgrade()?.used_bytes.load(Ordering::Relaxed)))
+        }));
+        let sizes = sizes.into_iter().map(|(address, bytes)| (bytes, address));
         let own_address = Arc::as_ptr(&self.0);
         let larger = sizes.filter(|&size| size.1 != own_address && size > (own_bytes, own_address));
         HEADROOM_FACTOR * larger.map(|(bytes, _)| bytes.min(new_bytes)).sum::<usize>()

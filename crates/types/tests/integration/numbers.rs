@@ -77,3 +77,29 @@ fn day_numbers_match_the_gregorian_calendar() {
         assert_eq!((CivilDate::from_days(days), expected.to_valid_days()), (expected, Some(days)));
     }
 }
+
+#[test]
+fn division_in_words_rounds_as_arbitrary_precision_does() {
+    let (mut rng, mut result_count) = (ChaCha8Rng::seed_from_u64(7), 0);
+    for _ in 0..50_000 {
+        let divisor = (rng.random::<u64>() >> rng.random_range(0..64)).max(1);
+        let exact_divisor = ExactFloat::new(divisor.into(), 0);
+        let mut draw_term = |bit_count: u32, exponent| {
+            ExactFloat::from_small(rng.random::<i128>() >> (128 - bit_count), exponent)
+        };
+        // A quotient of 54 bits is a tie, unless the second term is not zero.
+        let dividend = &(&draw_term(55, 0) * &exact_divisor)
+            + &draw_term(1 + divisor as u32 % 3 * 40, divisor as i32 % 200);
+        let dividend = &dividend * &ExactFloat::from_small(1, rng.random_range(-1200..1100));
+        if let Some(quotient) = dividend.divide_in_words(divisor) {
+            assert_eq!(
+                Ok(quotient),
+                dividend.divide(&exact_divisor, FloatFormat::DOUBLE),
+                "{dividend:?} / {divisor}"
+            );
+            result_count += 1;
+        }
+    }
+    assert!(result_count > 35_000, "{result_count}");
+    assert_eq!(ExactFloat::NEGATIVE_ZERO.divide_in_words(1), None);
+}

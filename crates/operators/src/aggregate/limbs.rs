@@ -1,0 +1,202 @@
+//! Splits binary fractions into *limbs*: small integer multiples of consecutive powers of two.
+//!
+//! The limbs of many values can be summed separately and exactly. One vectorized pass finds the
+//! bits that a chunk's values use, and a second one writes only the limbs that cover those.
+
+use std::ops::Range;
+
+use cutwise_types::simd::{fold_slice, run_vectorized};
+use cutwise_types::{ExactFloat, LIMB_BIT_COUNT, is_negative_zero};
+use dashu_base::{BitTest, Sign};
+use dashu_int::Word;
+
+use super::words::{BLOCK_LENGTH, Block};
+
+const WINDOW_LIMB_COUNT: i32 = 6;
+/// The exponent of the smallest subnormal double.
+const MIN_EXPONENT: i32 = -1074;
+/// The rounding offset of every limb is finite up to this exponent of the first one.
+const MAX_WINDOW_EXPONENT: i32 = 720;
+/// A product's limb is the sum of two.
+pub(super) const MAX_LIMB: u64 = 1 << LIMB_BIT_COUNT;
+
+/// Describes multiples of `2^bottom` whose magnitudes are less than `2^top`.
+#[derive(Clone, Copy)]
+pub(super) struct BitRange {
+    top: i32,
+    bottom: i32,
+}
+
+impl BitRange {
+    pub const ZERO: Self = Self { top: -(1 << 20), bottom: 1 << 20 };
+    /// An infinity, NaN or -0. No window contains it, even after a multiplication with zero.
+    const SPECIAL: Self = Self { top: 1 << 24, bottom: -(1 << 24) };
+
+    /// -0 is special only if `is_zero_signed`.
+    pub fn from_floats(values: &[f64], is_zero_signed: bool) -> Self {
+        let initial_state = (0, u64::MAX, 0, false);
+        let (max, min, union, has_negative_zero) =
+            fold_slice(values, initial_state, |(max, min, union, has_negative_zero), value| {
+                let magnitude = value.abs().to_bits();
+                (
+                    magnitude.max(max),
+                    magnitude.wrapping_sub(1).min(min),
+                    union | magnitude,
+                    has_negative_zero | is_negative_zero(value),
+                )
+            });
+        if !f64::from_bits(max).is_finite() || is_zero_signed && has_negative_zero {
+            return Self::SPECIAL;
+        }
+        let Some(min) = min.checked_add(1) else { return Self::ZERO };
+        let get_unit_exponent = |bits: u64| ((bits >> 52) as i32).max(1) + MIN_EXPONENT - 1;
+        Self {
+            top: get_unit_exponent(max) + 53,
+            bottom: get_unit_exponent(min) + (union | 1 << 52).trailing_zeros() as i32,
+        }
+    }
+
+    pub fn from_exact_float(value: &ExactFloat) -> Self {
+        match value.get_parts() {
+            Some((mantissa, bottom)) if !mantissa.is_zero() => {
+                Self { top: bottom.saturating_add(mantissa.bit_len() as i32), bottom }
+            }
+            Some(_) if !value.is_negative_zero() => Self::ZERO,
+            _ => Self::SPECIAL,
+        }
+    }
+
+    pub fn multiply(self, other: Self) -> Self {
+        Self { top: self.top + other.top, bottom: self.bottom + other.bottom }
+    }
+
+    pub fn unite(self, other: Self) -> Self {
+        Self { top: self.top.max(other.top), bottom: self.bottom.min(other.bottom) }
+    }
+
+    pub fn is_zero(self) -> bool {
+        self.top <= self.bottom
+    }
+
+    /// Whether the values are not all zero, and a window can contain them.
+    pub fn is_ordinary(self) -> bool {
+        !self.is_zero() && Window::new(self).contains(self)
+    }
+
+    /// Returns the union of the ordinary `ranges`, or their median if that is too wide.
+    pub fn find_typical(ranges: &[Self]) -> Option<Self> {
+        let mut ranges = Vec::from_iter(ranges.iter().copied().filter(|range| range.is_ordinary()));
+        let (union, middle) = (ranges.iter().copied().reduce(Self::unite)?, ranges.len() / 2);
+        Some(match union.is_ordinary() {
+            true => union,
+            false => *ranges.select_nth_unstable_by_key(middle, |range| range.top).1,
+        })
+    }
+}
+
+/// The consecutive limbs that one sum may use.
+#[derive(Clone, Copy)]
+pub(super) struct Window {
+    first_exponent: i32,
+}
+
+impl Window {
+    /// Aligns the limbs so that few of them cover `range`, and values a little outside it.
+    pub fn new(range: BitRange) -> Self {
+        const MAX_HEADROOM_BIT_COUNT: i32 = 8;
+        let spare_bit_count = range.bottom.saturating_sub(range.top).rem_euclid(LIMB_BIT_COUNT);
+        let top = range.top.saturating_add((spare_bit_count / 2).clamp(1, MAX_HEADROOM_BIT_COUNT));
+        // One limb is above `top`.
+        let first_exponent = top.saturating_sub((WINDOW_LIMB_COUNT - 1) * LIMB_BIT_COUNT);
+        Self { first_exponent: first_exponent.clamp(MIN_EXPONENT, MAX_WINDOW_EXPONENT) }
+    }
+
+    pub fn contains(self, range: BitRange) -> bool {
+        range.is_zero()
+            || range.bottom >= self.first_exponent
+                && range.top <= self.first_exponent + WINDOW_LIMB_COUNT * LIMB_BIT_COUNT
+    }
+
+    /// Returns the descending exponents of the limbs for a nonzero `range` in this window.
+    pub fn list_exponents(self, range: BitRange) -> Vec<i32> {
+        let [first, last] =
+            [range.bottom, range.top - 1].map(|bit| (bit - self.first_exponent) / LIMB_BIT_COUNT);
+        (first..=last).rev().map(|index| self.first_exponent + index * LIMB_BIT_COUNT).collect()
+    }
+}
+
+/// Writes the limbs with `exponents` of the `rows` of one factor, or of the exact product of two.
+pub(super) fn split_floats(
+    factors: (&[f64], Option<&[f64]>),
+    rows: Range<usize>,
+    exponents: &[i32],
+    blocks: &mut [Block],
+) {
+    let split = match exponents.len() {
+        1 => split_into_limbs::<1>,
+        2 => split_into_limbs::<2>,
+        3 => split_into_limbs::<3>,
+        4 => split_into_limbs::<4>,
+        5 => split_into_limbs::<5>,
+        _ => split_into_limbs::<{ WINDOW_LIMB_COUNT as usize }>,
+    };
+    split(&factors.0[rows.clone()], factors.1.map(|right| &right[rows]), exponents, blocks);
+}
+
+/// Adding `1.5 * 2^(52 + n)` to a value below `2^(51 + n)` rounds it to a multiple of `2^n`, and
+/// leaves that multiple in the low bits of the sum. The rounding error is a double, and is split
+/// the same way. A product is the sum of two doubles.
+fn split_into_limbs<const COUNT: usize>(
+    left: &[f64],
+    right: Option<&[f64]>,
+    exponents: &[i32],
+    blocks: &mut [Block],
+) {
+    let offsets: [f64; COUNT] =
+        std::array::from_fn(|index| 1.5 * f64::from_bits(((exponents[index] + 1075) as u64) << 52));
+    let blocks: &mut [Block; COUNT] = blocks.try_into().expect("each limb has a block");
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            let rows = (0..BLOCK_LENGTH).zip(left);
+            let Some(right) = right else {
+                for (row, &(mut value)) in rows {
+                    for index in 0..COUNT {
+                        blocks[index][row] = take_limb(&mut value, offsets[index]);
+                    }
+                }
+                return;
+            };
+            for ((row, left), &right) in rows.zip(right) {
+                let mut product = left * right;
+                let mut error = left.mul_add(right, -product);
+                // The error is under half of the first limb's unit.
+                blocks[0][row] = take_limb(&mut product, offsets[0]);
+                for index in 1..COUNT {
+                    blocks[index][row] = take_limb(&mut product, offsets[index])
+                        .wrapping_add(take_limb(&mut error, offsets[index]));
+                }
+            }
+        },
+    );
+}
+
+#[inline(always)]
+fn take_limb(value: &mut f64, offset: f64) -> i64 {
+    let sum = *value + offset;
+    *value -= sum - offset;
+    sum.to_bits().wrapping_sub(offset.to_bits()) as i64
+}
+
+/// Returns the limb with `limb_exponent` of a finite `value`.
+pub(super) fn extract_limb(value: &ExactFloat, limb_exponent: i32) -> i64 {
+    let Some((mantissa, exponent)) = value.get_parts() else { return 0 };
+    let (sign, words) = mantissa.as_sign_words();
+    let (position, word_bits) = (limb_exponent - exponent, Word::BITS as i32);
+    let read_word = |index: i32| u128::from(*words.get(index as usize).unwrap_or(&0));
+    let index = position.div_euclid(word_bits);
+    let bits =
+        (read_word(index + 1) << word_bits | read_word(index)) >> position.rem_euclid(word_bits);
+    let magnitude = (bits as u64 % MAX_LIMB) as i64;
+    if sign == Sign::Negative { -magnitude } else { magnitude }
+}
