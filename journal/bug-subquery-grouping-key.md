@@ -8,3 +8,5 @@ Found by the independent tester of the SQL fixes, a model.
 - **Remains:** 27 of 3,053 generated statements differ: 22 sort or partition by an uncorrelated subquery, and 5 repeat a key. 61 get `42803`, as for a subquery key in `HAVING`. These have no test.
 - **Test:** `exists_is_matched_with_its_grouping_key`. No negated form has a test.
 - **Cost:** the subqueries of a grouped query are compared when it is bound.
+- **Later:** A key inside another expression is matched when it reads an ungrouped column, and a constant key is matched in windows and `ORDER BY`.
+  `nested_group_keys.slt` tests both. The manual lists the difference in sorting.

@@ -2,25 +2,13 @@
 
 use crate::harness::check_on_new_cluster;
 
-const SETUP: &str = "0: CREATE TABLE t AS SELECT 1 AS g, 0.1::real AS r => SELECT 1
+const SETUP: &str = "0: CREATE TABLE t AS SELECT 1 AS g => SELECT 1
     0: CREATE TABLE model (factor_id bigint, variables text[], states int[], weight float8) => CREATE TABLE
     0: INSERT INTO model VALUES (1, '{a}', '{0}', 3), (1, '{a}', '{1}', 1) => INSERT 0 2
     1: INSERT INTO model VALUES (1, '{a}', '{0}', 3), (1, '{a}', '{1}', 1) => INSERT 0 2";
 
 async fn check_after_setup(script: &str) {
     check_on_new_cluster(&format!("{SETUP}\n{script}")).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"[2, 2]")]
-async fn known_bug_constant_grouping_key_is_not_null_in_a_window_key() {
-    check_after_setup("0: SELECT count(*) OVER (PARTITION BY 'a'::text) FROM t GROUP BY ROLLUP ('a'::text) => [1, 1]").await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"[f]")]
-async fn known_bug_in_list_with_a_window_call_compares_a_real_as_a_double() {
-    check_after_setup("0: SELECT r IN (0.1, count(*) OVER () + 0.1) FROM t => [t]").await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 //! `GROUP BY` and grouping sets.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Agreement, Plan, pass_fields};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
@@ -50,6 +50,23 @@ impl Grouping {
             self.item_indexes.push(item_index);
             self.keys.len() - 1
         })
+    }
+
+    /// Returns the marked key of each constant that no earlier select item has. Precedes
+    /// [`Self::separate_equal_items`], which marks the keys that are select items.
+    fn mark_constant_keys(&mut self, items: &[OutputItem]) -> HashMap<Expr, Expr> {
+        let mut marked_keys = HashMap::new();
+        for (key, &index) in self.keys.iter_mut().zip(&self.item_indexes) {
+            if is_written_constant(key) && items.iter().position(|item| item.expr == *key) == index
+            {
+                let marked_key = add_marker(key.clone(), &index.unwrap_or(items.len()).to_string());
+                marked_keys.insert(key.clone(), marked_key.clone());
+                if index.is_none() {
+                    *key = marked_key;
+                }
+            }
+        }
+        marked_keys
     }
 
     /// Two select items with one expression are separate keys, of which a set may have only one.
@@ -103,7 +120,14 @@ impl Binder<'_> {
             let pairs = grouping.sets.iter().cartesian_product(&sets);
             grouping.sets = pairs.map(|(first, second)| first | second).collect();
         }
+        let constant_keys = grouping.mark_constant_keys(items);
         grouping.separate_equal_items(items);
+        for key in self.get_level().list_window_keys_mut() {
+            if let Some(group_key) = constant_keys.get(key) {
+                key.clone_from(group_key);
+            }
+        }
+        self.get_level().constant_keys = constant_keys;
         Ok((!elements.is_empty()).then_some(grouping))
     }
 
@@ -224,6 +248,14 @@ impl Binder<'_> {
         grouping: Grouping,
         mut outputs: Vec<&mut Expr>,
     ) -> Result<Plan> {
+        let mut ungrouped_columns = get_column_set(&input);
+        let dependent_columns: ColumnSet =
+            self.list_dependent_fields(&grouping).map(|field| field.id).collect();
+        ungrouped_columns.retain(|id| {
+            !dependent_columns.contains(id)
+                && grouping.keys.iter().all(|key| key.as_column() != Some(*id))
+        });
+        self.match_nested_subquery_keys(&grouping.keys, &ungrouped_columns, &mut outputs)?;
         let mut calls = std::mem::take(&mut self.get_level().aggregates);
         calls.iter_mut().flat_map(|(_, call)| call.list_expressions_mut()).for_each(remove_markers);
         let key_columns: ColumnSet = grouping.keys.iter().flat_map(Expr::get_columns).collect();
@@ -241,8 +273,7 @@ impl Binder<'_> {
         self.factory.order_aggregate_calls(&mut input, &mut calls);
         let mut group_by = self.factory.assign_ids(grouping.keys.clone());
         let input_columns = get_column_set(&input);
-        let dependent_columns = self.list_dependent_fields(&grouping).map(|field| field.id);
-        let unavailable_columns = &input_columns - &dependent_columns.collect();
+        let unavailable_columns = &input_columns - &dependent_columns;
         let rewritten_keys = (grouping.sets.len() > 1).then(|| {
             let keys = group_by.iter().zip(&grouping.item_indexes);
             let keys = keys.sorted_by_key(|(_, item_index)| item_index.unwrap_or(usize::MAX));
@@ -486,13 +517,7 @@ fn replace_keys(keys: GroupKeys, outputs: &mut [&mut Expr], level: &mut Level) -
         replace_whole(output);
         rewrite(output, false);
     }
-    for plan in &mut level.windows {
-        if let Plan::Window(window) = plan {
-            let sort_keys = window.order_by.iter_mut().chain(&mut window.tie_breakers);
-            let sort_exprs = sort_keys.map(|key| &mut key.expr);
-            window.partition_by.iter_mut().chain(sort_exprs).for_each(replace_whole);
-        }
-    }
+    level.list_window_keys_mut().for_each(replace_whole);
     level.arrays.iter_mut().for_each(|(_, array)| rewrite(array, false));
     let mut plans = Vec::from_iter(level.windows.iter_mut().map(|window| (window, false)));
     for subquery in &mut level.subqueries {

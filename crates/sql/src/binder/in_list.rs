@@ -9,6 +9,7 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::Binder;
+use crate::predicate::ColumnSet;
 
 impl Binder<'_> {
     pub(super) fn bind_scalar_in_list(
@@ -54,6 +55,21 @@ impl Binder<'_> {
         })))
     }
 
+    /// Returns the columns that the text of `expr` names. A pending call stands for its arguments,
+    /// and as in PostgreSQL, the keys of its window are not part of a call.
+    fn list_written_columns(&mut self, expr: &Expr) -> ColumnSet {
+        let (mut columns, mut pending_exprs) = (ColumnSet::new(), vec![expr.clone()]);
+        while !pending_exprs.is_empty() {
+            for id in self.list_input_columns(&std::mem::take(&mut pending_exprs)) {
+                match self.get_level().find_call_arguments(id) {
+                    Some(arguments) => pending_exprs.extend(arguments.into_iter().cloned()),
+                    None => drop(columns.insert(id)),
+                }
+            }
+        }
+        columns
+    }
+
     /// Converts the `items` that read no column of this query to their common type with `value`, if
     /// there are several and that type exists.
     fn unify_constant_items(
@@ -64,13 +80,7 @@ impl Binder<'_> {
     ) -> Result<()> {
         let constants = list.iter().zip(items).filter(|(_, item)| match item {
             Operand::Typed(expr) if !expr.is_constant() => {
-                let mut columns = self.list_input_columns([expr]);
-                // An aggregate reads only the columns of its arguments.
-                for (id, call) in &self.get_level().aggregates {
-                    if columns.remove(id) {
-                        columns.extend(call.list_expressions().flat_map(Expr::get_columns));
-                    }
-                }
+                let columns = self.list_written_columns(expr);
                 !self.get_level().defines_any(&columns)
             }
             _ => true,

@@ -1,10 +1,10 @@
 //! The columns that names can refer to, and the state of one query level.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 
-use cutwise_algebra::{AggregateCall, Plan};
+use cutwise_algebra::{AggregateCall, Plan, WindowFunction};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, Error, Result, SqlState};
 use sqlparser::ast;
@@ -196,6 +196,8 @@ pub struct Level {
     pub written_operands: Option<Vec<Expr>>,
     /// With `GROUP BY`: the select items and keys that contain a subquery.
     pub subquery_keys: Option<Vec<SubqueryKey>>,
+    /// The group key that a constant stands for if it is a whole key of a later clause or a window.
+    pub constant_keys: HashMap<Expr, Expr>,
     /// How many names were resolved in `scope`.
     reference_count: Cell<usize>,
 }
@@ -203,6 +205,38 @@ pub struct Level {
 impl Level {
     fn record_reference(&self) {
         self.reference_count.update(|count| count + 1);
+    }
+
+    /// Returns `None` unless `id` is the column of a pending call.
+    pub fn find_call_arguments(&self, id: ColumnId) -> Option<Vec<&Expr>> {
+        let aggregates = self.aggregates.iter().filter(|(other, _)| *other == id);
+        let aggregates = aggregates.map(|(_, call)| call.list_expressions().collect());
+        let window_calls = self.windows.iter().flat_map(|operator| match operator {
+            Plan::Window(window) => &window.calls[..],
+            _ => &[],
+        });
+        let window_calls = window_calls.filter(|(other, _)| *other == id);
+        let window_calls = window_calls.map(|(_, call)| match &call.function {
+            WindowFunction::Aggregate(aggregate) => aggregate.list_expressions().collect(),
+            _ => call.arguments.iter().collect(),
+        });
+        let grouping_calls = self.grouping_calls.iter().filter(|(field, _)| field.id == id);
+        let arrays = self.arrays.iter().filter(|(other, _)| *other == id);
+        (aggregates.chain(window_calls))
+            .chain(grouping_calls.map(|(_, keys)| keys.iter().collect()))
+            .chain(arrays.map(|(_, array)| vec![array]))
+            .next()
+    }
+
+    pub fn list_window_keys_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let windows = self.windows.iter_mut().filter_map(|operator| match operator {
+            Plan::Window(window) => Some(&mut **window),
+            _ => None,
+        });
+        windows.flat_map(|window| {
+            let sort_keys = window.order_by.iter_mut().chain(&mut window.tie_breakers);
+            window.partition_by.iter_mut().chain(sort_keys.map(|key| &mut key.expr))
+        })
     }
 
     pub fn defines_any(&self, columns: &ColumnSet) -> bool {
