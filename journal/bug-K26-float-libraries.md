@@ -6,17 +6,32 @@
 **Symptom:** 13 of 16 functions gave different sums over two fragments with the same 20,000 values, although both nodes
 had glibc 2.36.
 
-**Cause:** Each node calls its own C library, which also selects code by the processor.
+**Cause:** Each node called its own C library, which also selects code by the processor.
 
-**Fix:** A call carries a fingerprint of the binding node's 16 functions on 32,768 samples each. A node with another
-fingerprint refuses it. The session then binds the statement again to the pure-Rust `libm`, as do all later ones of that
-process. Two libraries that agree on every sample are not told apart, and two statements can still differ in the last
-digit. Three attempts failed. Using `libm` 0.2.16 always would differ from this glibc, and so from PostgreSQL, on 3.0%
-(`sin`) to 14.4% (`log10`) of 100,000 arguments, among them `exp(1)`. A separate fingerprint for each function missed
-`ln` and `log`. A plain refusal made the functions unusable on mixed machines.
+| Attempt | Outcome |
+| --- | --- |
+| Refuse a call on a node with another library | The functions were unusable on mixed machines. |
+| A fingerprint for each function | Missed `ln` and `log`. |
+| One fingerprint, and after a mismatch the crate `libm` until the process ends | Was released. `cos(angle) = stored_cosine` counted 10,000 rows, and after an unrelated query 9,680. |
+| Always `libm` 0.2.16 | Differs from glibc, and so from PostgreSQL, for many arguments, among them `exp(1)`. |
+| Always `pxfm` 0.2.6, which rounds correctly | Chosen. The fingerprint and its restart are deleted. |
 
-**Cost:** The first use in a process makes 524,288 calls. On mixed machines, each process repeats one statement, and the
-portable functions run row by row.
+One run over a million uniform arguments, on a busy machine:
 
-**Test:** `crates/cutwise/tests/integration/float_libraries.rs`, which repeats the reproduction, and the unit tests of
-`crates/expression/src/float_library.rs`.
+| Function | Differs from glibc: `libm` | `pxfm` | ns for each call: glibc | `libm` | `pxfm` |
+| --- | --: | --: | --: | --: | --: |
+| `exp` | 9.7% | 0.08% | 16 | 16 | 16 |
+| `ln` | 5.7% | 0.03% | 11 | 18 | 12 |
+| `sin` | 3.1% | 0.15% | 26 | 27 | 21 |
+| `x ^ 1.7` | 10.3% | 0.08% | 22 | 56 | 31 |
+| `atan2` | 3.1% | 0.02% | 26 | 21 | 20 |
+| `log` | 12.0% | 12.1% | 21 | 19 | 13 |
+| `sinh` | 0.1% | 26.2% | 30 | 27 | 14 |
+
+`pxfm` also selects code by the processor, so it is portable only because both variants round correctly. A copy with its feature detection
+disabled gave identical bits for 12 million arguments of each of 13 functions, and for 40 million pairs of `pow` and `atan2`. The arguments were random bit patterns,
+moderate magnitudes and short decimals, and the pairs included special values. That is evidence and no proof; repeat it when the crate is upgraded.
+
+The estimate that selects the scale of a numeric logarithm used the C library too, and now uses `pxfm`.
+
+**Test:** `crates/cutwise/tests/integration/float_libraries.rs`.

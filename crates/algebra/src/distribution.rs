@@ -17,7 +17,7 @@ pub fn convert_to_float(value: &Value) -> Option<f64> {
     let number = match value {
         Value::Integer(integer) => *integer as f64,
         Value::Float(float) => *float,
-        Value::Numeric(numeric) => {
+        Value::Numeric(numeric) if !numeric.is_infinite() => {
             numeric.mantissa.to_f64().value() / 10f64.powi(numeric.scale.into())
         }
         _ => return None,

@@ -385,10 +385,6 @@ impl Session {
                 let topology = &self.bound_catalog.topology;
                 self.notices.extend(self.node_selection.describe_omitted_nodes(topology));
             }
-            // A routed statement starts again only with its transaction.
-            self.is_binding_outdated |=
-                outcome.as_ref().is_err_and(cutwise_expression::select_portable_functions)
-                    && self.transaction.routed.is_none();
             if self.omits_optional_barriers && outcome.as_ref().is_err_and(can_depend_on_row) {
                 (self.omits_optional_barriers, needs_barriers) = (false, true);
                 self.is_binding_outdated = true;

@@ -1,6 +1,6 @@
 //! Conservative properties of expressions, on which the validity of plan rewrites depends.
 
-use cutwise_types::calendar::{Infinity, MAX_DATE, MIN_DATE, MIN_TIMESTAMP};
+use cutwise_types::calendar::{MAX_DATE, MIN_DATE, MIN_TIMESTAMP};
 use cutwise_types::{DataType, TimeZone, Value};
 
 use crate::coerce::is_identity_cast;
@@ -165,19 +165,17 @@ impl Expr {
                 | Zoned(ZonedFunction::Extract | ZonedFunction::DatePart | ZonedFunction::DateTrunc),
                 [unit @ Self::Literal { .. }, source, zone @ ..],
             ) if source.get_type().is_datetime() && zone.iter().all(Self::is_constant) => {
-                // An invalid unit fails for every value, and a numeric year fails for `infinity`.
-                let source_type = source.get_type();
-                let infinity = (*source_type != DataType::Time)
-                    .then(|| Infinity::Positive.to_integer(source_type));
-                [0].into_iter().chain(infinity).all(|value| {
-                    let sample = Self::literal(Value::Integer(value), source_type.clone());
-                    let arguments = [&[unit.clone(), sample], zone].concat();
-                    evaluate_constant(&Self::call(function, arguments, self.get_type().clone()))
-                        .is_ok()
-                })
+                // An invalid unit fails for every value.
+                let sample = Self::literal(Value::Integer(0), source.get_type().clone());
+                let arguments = [&[unit.clone(), sample], zone].concat();
+                evaluate_constant(&Self::call(function, arguments, self.get_type().clone())).is_ok()
             }
             _ => function.is_comparison(),
         }
+    }
+
+    pub fn can_be_infinite_numeric(&self) -> bool {
+        matches!(self.get_type(), DataType::Numeric(_)) && self.bound_digit_count().is_none()
     }
 
     /// Whether this is a numeric with too few integer digits to overflow.
@@ -193,7 +191,7 @@ impl Expr {
             (_, DataType::Numeric(Some((precision, _)))) => Some((*precision).into()),
             (_, data_type) if data_type.is_integer() => Some(19),
             (Self::Literal { value: Value::Numeric(value), .. }, _) => {
-                Some(value.get_magnitude().max(0).into())
+                (!value.is_infinite()).then(|| value.get_magnitude().max(0).into())
             }
             (
                 Self::Call {

@@ -42,7 +42,6 @@ impl Expr {
                 format!("'{}'", format_value(value, data_type).replace('\'', "''"))
             }
             Self::Call { function, arguments, data_type } => {
-                let (arguments, _) = crate::float_library::split_fingerprint(*function, arguments);
                 let arguments: Vec<String> =
                     arguments.iter().map(|argument| argument.format_with_names(get_name)).collect();
                 match function {

@@ -143,16 +143,12 @@ impl Rows<'_> {
             Expr::Column(field) => self.read_column(field.id)?,
             Expr::Call { .. } if self.row_count == 0 => Column::nulls(0).into(),
             Expr::Call { function, arguments, data_type } => {
-                let (arguments, is_portable) =
-                    crate::float_library::check_fingerprint(*function, arguments)?;
                 record_work(self.row_count + arguments.len())?;
                 let scope = MemoryScope::open();
                 let result = match self.evaluate_for_distinct_values(expr)? {
                     Some(column) => Intermediate::Datum(column.into()),
                     None => {
-                        let mut call = Call::new(*function, arguments, data_type);
-                        call.is_portable = is_portable;
-                        self.evaluate_function(expr, &call)?
+                        self.evaluate_function(expr, &Call::new(*function, arguments, data_type))?
                     }
                 };
                 drop(scope);

@@ -5,7 +5,6 @@ mod coerce;
 mod display;
 mod evaluate;
 mod expr;
-mod float_library;
 mod fold;
 mod function;
 mod memoize;
@@ -25,7 +24,6 @@ pub use coerce::{
 };
 pub use evaluate::{evaluate, evaluate_all, evaluate_constant, evaluate_predicate};
 pub use expr::{ColumnId, Expr, Field};
-pub use float_library::select_portable_functions;
 pub use fold::fold_constants;
 pub use function::{
     ArrayFunction, DatetimeFunction, ElementTest, Finalizer, Function, MathFunction,

@@ -3,7 +3,6 @@
 use cutwise_types::{DataType, Error, Result, SqlState};
 
 use crate::coerce::{Category, get_category, is_preferred_type};
-use crate::float_library::build_fingerprint_argument;
 use crate::signature::{Overload, TypePattern, find_overloads};
 use crate::zoned::{build_call, is_zoned_cast};
 use crate::{
@@ -37,8 +36,7 @@ impl Resolver {
                 vec![Expr::predicate(function, arguments), Expr::null(result_type.clone()), value];
             return Ok(Expr::call(Function::Case, branches, result_type));
         }
-        let mut arguments = self.coerce_arguments(operands, &parameter_types)?;
-        arguments.extend(build_fingerprint_argument(function, &result_type));
+        let arguments = self.coerce_arguments(operands, &parameter_types)?;
         let call = build_call(function, arguments, result_type, &self.session_zone);
         Ok(negate_if(strip_negation(name).is_some(), call))
     }

@@ -14,6 +14,8 @@ const EPOCH_DAYS: i64 = 10_957;
 const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS * MICROSECONDS_PER_DAY;
 const MAX_SCALE: u16 = 0x3fff;
 const NEGATIVE_SIGN: u16 = 0x4000;
+/// Those of `Infinity` and `-Infinity`.
+const INFINITE_SIGNS: [u16; 2] = [0xD000, 0xF000];
 
 /// Appends the non-NULL `value` without a length.
 pub fn encode_binary_value(value: &Value, data_type: &DataType, output: &mut Vec<u8>) {
@@ -76,6 +78,10 @@ fn encode_array(elements: &[Value], element_type: &DataType, output: &mut Vec<u8
 
 /// A numeric is a sequence of base-10,000 digits that are aligned with the decimal point.
 fn encode_numeric(numeric: &Numeric, output: &mut Vec<u8>) {
+    if numeric.is_infinite() {
+        let sign = INFINITE_SIGNS[usize::from(numeric.is_negative())];
+        return [0, 0, sign, 0].into_iter().for_each(|field| output.put_u16(field));
+    }
     let scale = usize::from(numeric.scale);
     let fraction_group_count = scale.div_ceil(4);
     let digits = numeric.abs().mantissa.to_string() + &"0".repeat(4 * fraction_group_count - scale);
@@ -150,7 +156,11 @@ fn read_numeric(input: &mut &[u8]) -> Option<Result<Numeric>> {
     let mut digits = match input.try_get_u16().ok()? {
         0 => String::from("0"),
         NEGATIVE_SIGN => String::from("-0"),
-        _ => return Some(Err(Error::unsupported("a numeric NaN or infinity"))),
+        sign if INFINITE_SIGNS.contains(&sign) => {
+            input.try_get_u16().ok()?;
+            return Some(Ok(Numeric::from_infinity(sign == INFINITE_SIGNS[1])));
+        }
+        _ => return Some(Err(Error::unsupported("a numeric NaN"))),
     };
     let scale = input.try_get_u16().ok().filter(|&scale| scale <= MAX_SCALE)?;
     for _ in 0..group_count {

@@ -1,7 +1,7 @@
 //! Arbitrary-precision decimals.
 
 use std::cmp::Ordering;
-use std::ops::{Add, Mul, Neg, Sub};
+use std::ops::{Add, Div, Mul, Neg, Rem, Sub};
 
 use dashu_base::{BitTest, DivRem, Sign, UnsignedAbs};
 use dashu_int::{IBig, UBig};
@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result, SmallNumeric, SqlState};
 
 /// The value `mantissa / 10^scale`. As in PostgreSQL, `scale` is the number of digits displayed.
+///
+/// A reserved scale marks `Infinity` and `-Infinity`. It also marks an undefined result of their
+/// arithmetic, PostgreSQL's `NaN`, which [`Self::check_limits`] refuses.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Numeric {
     pub mantissa: IBig,
@@ -19,6 +22,9 @@ pub struct Numeric {
 /// PostgreSQL's limits on the digits after and before the decimal point.
 const MAX_SCALE: i32 = 16_383;
 const MAX_INTEGER_DIGITS: i32 = 131_072;
+const INFINITE_SCALE: u16 = u16::MAX;
+/// Exceeds 128 bits, so that no kernel for decimals takes an infinite value.
+const INFINITE_MANTISSA_BIT: usize = 128;
 
 /// The largest scale that PostgreSQL selects for an inexact result.
 pub const MAX_RESULT_SCALE: i32 = 1000;
@@ -83,6 +89,48 @@ impl Numeric {
         Self { mantissa: mantissa.into(), scale }
     }
 
+    pub fn from_infinity(is_negative: bool) -> Self {
+        Self::new(
+            IBig::from(if is_negative { -1 } else { 1 }) << INFINITE_MANTISSA_BIT,
+            INFINITE_SCALE,
+        )
+    }
+
+    #[inline]
+    pub fn is_infinite(&self) -> bool {
+        self.scale == INFINITE_SCALE
+    }
+
+    /// Returns -1 or 1 for an infinite value, and otherwise 0.
+    fn get_infinite_sign(&self) -> i8 {
+        i8::from(self.is_infinite()) * if self.is_negative() { -1 } else { 1 }
+    }
+
+    fn is_undefined(&self) -> bool {
+        self.is_infinite() && self.mantissa.bit_len() > INFINITE_MANTISSA_BIT + 1
+    }
+
+    /// Returns `None` if both operands are finite. Otherwise only the sign of a finite one matters.
+    fn combine_infinite(&self, other: &Self, combine: fn(f64, f64) -> f64) -> Option<Self> {
+        let convert = |value: &Self| {
+            let sign = value.mantissa.signum().to_f64().value();
+            match value.is_infinite() {
+                true if value.is_undefined() => f64::NAN,
+                true => sign * f64::INFINITY,
+                false => sign,
+            }
+        };
+        (self.is_infinite() || other.is_infinite()).then(|| {
+            match combine(convert(self), convert(other)) {
+                0.0 => 0.into(),
+                result if result.is_nan() => {
+                    Self::new(IBig::from(2) << INFINITE_MANTISSA_BIT, INFINITE_SCALE)
+                }
+                result => Self::from_infinity(result < 0.0),
+            }
+        })
+    }
+
     /// Returns `mantissa * 10^exponent`, or an error beyond PostgreSQL's limits.
     pub fn from_scientific(mantissa: IBig, exponent: i64) -> Result<Self> {
         if exponent < i64::from(-MAX_SCALE) || exponent > i64::from(MAX_INTEGER_DIGITS) {
@@ -101,6 +149,14 @@ impl Numeric {
 
     /// Rounds to PostgreSQL's maximum scale, and rejects more than its maximum of integer digits.
     pub fn check_limits(self) -> Result<Self> {
+        if self.is_infinite() {
+            return match self.is_undefined() {
+                true => {
+                    Err(Error::unsupported("the numeric NaN that arithmetic on Infinity gives"))
+                }
+                false => Ok(self),
+            };
+        }
         if self.mantissa.bit_len() > 128 && self.get_magnitude() > MAX_INTEGER_DIGITS {
             return Err(Self::create_overflow_error());
         }
@@ -134,6 +190,9 @@ impl Numeric {
     #[inline]
     pub fn compare(&self, other: &Self) -> Ordering {
         combine_small(self, other, SmallNumeric::compare).unwrap_or_else(|| {
+            if self.is_infinite() || other.is_infinite() {
+                return self.get_infinite_sign().cmp(&other.get_infinite_sign());
+            }
             let (left, right, _) = self.align_mantissas(other);
             left.cmp(&right)
         })
@@ -148,7 +207,7 @@ impl Numeric {
     /// Removes trailing fractional zeros.
     pub fn trim_scale(&self) -> Self {
         let mut trimmed = self.clone();
-        while trimmed.scale > 0 && &trimmed.mantissa % 10i8 == 0 {
+        while trimmed.scale > 0 && !self.is_infinite() && &trimmed.mantissa % 10i8 == 0 {
             trimmed.mantissa /= 10u8;
             trimmed.scale -= 1;
         }
@@ -160,10 +219,10 @@ impl Numeric {
         self.rescale(scale, Rounding::HalfAwayFromZero)
     }
 
-    /// `scale` is at most `u16::MAX`.
+    /// `scale` is below `u16::MAX`.
     pub fn rescale(&self, scale: i32, rounding: Rounding) -> Self {
         let shift = scale - i32::from(self.scale);
-        if shift == 0 {
+        if shift == 0 || self.is_infinite() {
             return self.clone();
         }
         let power = compute_power_of_ten(shift.unsigned_abs());
@@ -181,7 +240,7 @@ impl Numeric {
     pub fn fit_precision(&self, precision: u16, scale: u16) -> Result<Self> {
         let rounded = self.round(scale.into());
         let max_magnitude = i32::from(precision) - i32::from(scale);
-        if rounded.abs().mantissa < compute_power_of_ten(precision.into()) {
+        if !self.is_infinite() && rounded.abs().mantissa < compute_power_of_ten(precision.into()) {
             return Ok(rounded);
         }
         let message = format!(
@@ -195,6 +254,11 @@ impl Numeric {
     pub fn divide(&self, divisor: &Self) -> Result<Self> {
         if let Some(quotient) = combine_small(self, divisor, SmallNumeric::checked_div) {
             return Ok(quotient.into());
+        }
+        if !divisor.is_zero()
+            && let Some(quotient) = self.combine_infinite(divisor, f64::div)
+        {
+            return quotient.check_limits();
         }
         self.divide_to_scale(
             divisor,
@@ -243,6 +307,9 @@ impl Numeric {
         if divisor.is_zero() {
             return Err(Error::division_by_zero());
         }
+        if let Some(remainder) = self.combine_infinite(divisor, f64::rem) {
+            return remainder.check_limits().map(|_| self.clone());
+        }
         let (dividend, divisor, scale) = self.align_mantissas(divisor);
         Ok(Self::new(dividend % divisor, scale))
     }
@@ -265,6 +332,9 @@ impl Numeric {
     }
 
     pub fn round_to_float(&self, format: crate::FloatFormat) -> f64 {
+        if self.is_infinite() {
+            return f64::from(self.get_infinite_sign()) * f64::INFINITY;
+        }
         format.round_ratio(&self.mantissa, &compute_power_of_ten(self.scale.into()), 0)
     }
 }
@@ -275,6 +345,9 @@ impl Add for &Numeric {
     fn add(self, other: Self) -> Numeric {
         if let Some(result) = combine_small(self, other, SmallNumeric::checked_add) {
             return result.into();
+        }
+        if let Some(result) = self.combine_infinite(other, f64::add) {
+            return result;
         }
         let (left, right, scale) = self.align_mantissas(other);
         Numeric::new(left + right, scale)
@@ -288,6 +361,9 @@ impl Sub for &Numeric {
         if let Some(result) = combine_small(self, other, SmallNumeric::checked_sub) {
             return result.into();
         }
+        if let Some(result) = self.combine_infinite(other, f64::sub) {
+            return result;
+        }
         let (left, right, scale) = self.align_mantissas(other);
         Numeric::new(left - right, scale)
     }
@@ -298,7 +374,9 @@ impl Mul for &Numeric {
     type Output = Numeric;
 
     fn mul(self, other: Self) -> Numeric {
-        Numeric::new(&self.mantissa * &other.mantissa, self.scale.strict_add(other.scale))
+        self.combine_infinite(other, f64::mul).unwrap_or_else(|| {
+            Numeric::new(&self.mantissa * &other.mantissa, self.scale.strict_add(other.scale))
+        })
     }
 }
 
@@ -327,7 +405,10 @@ impl std::str::FromStr for Numeric {
         }
         let trimmed = text.trim_ascii();
         let unsigned = trimmed.strip_prefix(['+', '-']).unwrap_or(trimmed);
-        if ["nan", "inf", "infinity"].iter().any(|name| unsigned.eq_ignore_ascii_case(name)) {
+        if ["inf", "infinity"].iter().any(|name| unsigned.eq_ignore_ascii_case(name)) {
+            return Ok(Self::from_infinity(trimmed.starts_with('-')));
+        }
+        if unsigned.eq_ignore_ascii_case("nan") {
             return Err(Error::unsupported(format_args!("the numeric value \"{trimmed}\"")));
         }
         let (number, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));

@@ -32,18 +32,13 @@ fn fragments_with_equal_values_have_equal_function_results() {
     assert!(output.lines().any(|line| line == "2,1"), "{output}");
 }
 
-/// Only glibc on a processor with FMA provides two different libraries.
-#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 #[test]
-#[should_panic(expected = "equal results are not confirmed")]
-fn known_bug_statements_on_two_libraries_have_different_function_results() {
-    let has_fma = is_x86_feature_detected!("fma") && is_x86_feature_detected!("avx2");
-    assert!(has_fma, "equal results are not confirmed: the processor has no FMA");
+fn statements_on_two_libraries_have_equal_function_results() {
     let workspace = Workspace::new();
     let mut cluster = workspace.start_cluster();
     let _process = restart_without_fma(&mut cluster.nodes[1]);
     let query =
         "SELECT sum(exp(n / 20000.0::float8)::text::numeric) FROM generate_series(1, 20000) n";
     let [first, second] = [0, 1].map(|index| cluster.nodes[index].run_sql(query).unwrap());
-    assert_eq!(first, second, "equal results are not confirmed");
+    assert_eq!(first, second);
 }

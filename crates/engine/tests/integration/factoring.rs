@@ -38,3 +38,15 @@ async fn join_of_more_rows_than_a_bigint_counts_is_summed() {
     ))
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn product_does_not_distribute_over_a_sum_with_an_infinite_numeric() {
+    crate::harness::check_on_new_cluster(
+        "1: CREATE TABLE rates AS SELECT 1 AS id, 'Infinity'::numeric AS rate => SELECT 1
+         2: CREATE TABLE usage AS SELECT 1 AS id, n::numeric AS kwh FROM generate_series(-1, 5000) n WHERE n <> 0 => SELECT 5001
+         0: ANALYZE => ANALYZE
+         0: SELECT sum(rate * kwh) FROM rates JOIN usage USING (id) => 0A000 NaN
+         0: SELECT sum(rate * kwh) FROM rates JOIN usage USING (id) WHERE kwh > 0 => [Infinity]",
+    )
+    .await;
+}

@@ -116,6 +116,7 @@ pub fn cast_value(
 /// See [`Function::CheckFinite`](crate::Function::CheckFinite).
 pub fn check_finite(value: &Value) -> Result<Value> {
     let is_finite = value.as_float().is_none_or(f64::is_finite)
+        && value.as_numeric().is_none_or(|numeric| !numeric.is_infinite())
         && value.as_exact_float().is_none_or(|exact| exact.is_finite());
     let message = "an operand of a factored aggregate is not finite";
     is_finite

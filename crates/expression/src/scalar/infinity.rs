@@ -1,7 +1,7 @@
 //! The results of functions for the dates and timestamps `infinity` and `-infinity`.
 
 use cutwise_types::calendar::{Infinity, TimeUnit, create_range_error};
-use cutwise_types::{DataType, Error, Result, SqlState, Value};
+use cutwise_types::{DataType, Error, Numeric, Result, SqlState, Value};
 
 use super::Call;
 use super::extract::{extract_field, extract_float_field};
@@ -67,9 +67,9 @@ fn extract_from_infinity(call: &Call<'_>, field_name: &str, infinity: Infinity) 
         || TimeUnit::from_name(&name) >= Some(TimeUnit::Year);
     match infinity {
         _ if !is_monotonic => Ok(Value::Null),
-        _ if !is_float => Err(Error::unsupported(format_args!(
-            "the infinite numeric that extract({name} FROM ...) gives for an infinite {source_type}"
-        ))),
+        _ if !is_float => {
+            Ok(Value::Numeric(Numeric::from_infinity(infinity == Infinity::Negative)))
+        }
         Infinity::Negative => Ok(Value::Float(f64::NEG_INFINITY)),
         Infinity::Positive => Ok(Value::Float(f64::INFINITY)),
     }

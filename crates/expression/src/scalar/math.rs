@@ -1,7 +1,6 @@
 //! Mathematical functions and bitwise operators.
 
 use std::f64::consts::PI;
-use std::sync::LazyLock;
 
 use cutwise_types::{
     DataType, Error, Numeric, Result, Rounding, SqlState, Value, create_float_overflow_error,
@@ -17,7 +16,6 @@ use super::numeric_math::{
     compute_power, compute_square_root, create_negative_root_error, select_root_scale,
 };
 use crate::MathFunction::{self, *};
-use crate::float_library::get_portable_function;
 use crate::resources::record_work;
 
 /// The largest number whose factorial fits a numeric.
@@ -35,12 +33,10 @@ pub fn apply_math(function: MathFunction, call: &Call<'_>, values: &[Value]) -> 
                 .transpose()?
         }
         (Power, [Value::Float(base), Value::Float(exponent)]) => {
-            Some(compute_float_power(*base, *exponent, call.is_portable)?)
+            Some(compute_float_power(*base, *exponent)?)
         }
-        (Atan2, [Value::Float(y), Value::Float(x)]) => {
-            Some(Value::Float(if call.is_portable { libm::atan2(*y, *x) } else { y.atan2(*x) }))
-        }
-        (_, [Value::Float(value)]) => apply_to_float(function, *value, call.is_portable)?,
+        (Atan2, [Value::Float(y), Value::Float(x)]) => Some(Value::Float(pxfm::f_atan2(*y, *x))),
+        (_, [Value::Float(value)]) => apply_to_float(function, *value)?,
         (Factorial, [Value::Integer(value)]) => Some(compute_factorial(*value)?),
         (Abs, [Value::Integer(value)]) => {
             Some(check_integer(value.checked_abs(), call.result_type)?)
@@ -60,6 +56,9 @@ pub fn apply_math(function: MathFunction, call: &Call<'_>, values: &[Value]) -> 
 }
 
 /// Returns the function without its checks, none of which fails if the result is a normal float.
+///
+/// The methods of `f64` call the C library, whose last digit depends on its version and on the
+/// processor. `pxfm` rounds correctly, so all nodes agree.
 pub fn get_float_function(function: MathFunction) -> Option<fn(f64) -> f64> {
     Some(match function {
         Abs => f64::abs,
@@ -69,33 +68,32 @@ pub fn get_float_function(function: MathFunction) -> Option<fn(f64) -> f64> {
         Round => f64::round_ties_even,
         Trunc => f64::trunc,
         Sqrt => f64::sqrt,
-        Exp => f64::exp,
-        Ln => f64::ln,
-        Log => f64::log10,
+        Cbrt => pxfm::f_cbrt,
+        Exp => pxfm::f_exp,
+        Ln => pxfm::f_log,
+        Log => pxfm::f_log10,
         Degrees => |value| value / (PI / 180.0),
         Radians => f64::to_radians,
-        Sin => f64::sin,
-        Cos => f64::cos,
-        Tan => f64::tan,
-        Cot => |value| 1.0 / value.tan(),
-        Asin => f64::asin,
-        Acos => f64::acos,
-        Atan => f64::atan,
-        Sinh => f64::sinh,
-        Cosh => f64::cosh,
-        Tanh => f64::tanh,
+        Sin => pxfm::f_sin,
+        Cos => pxfm::f_cos,
+        Tan => pxfm::f_tan,
+        Cot => |value| 1.0 / pxfm::f_tan(value),
+        Asin => pxfm::f_asin,
+        Acos => pxfm::f_acos,
+        Atan => pxfm::f_atan,
+        Sinh => pxfm::f_sinh,
+        Cosh => pxfm::f_cosh,
+        Tanh => pxfm::f_tanh,
         _ => return None,
     })
 }
 
-fn apply_to_float(function: MathFunction, value: f64, is_portable: bool) -> Result<Option<Value>> {
+fn apply_to_float(function: MathFunction, value: f64) -> Result<Option<Value>> {
     if matches!(function, Ln | Log) {
         check_logarithm_argument(value == 0.0, value < 0.0)?;
     }
     let result = match (function, get_float_function(function)) {
         (Sqrt, _) if value < 0.0 => return Err(create_negative_root_error()),
-        _ if is_portable && let Some(compute) = get_portable_function(function) => compute(value),
-        (Cbrt, _) => compute_cube_root(value)?,
         (_, Some(compute)) => compute(value),
         _ => return Ok(None),
     };
@@ -107,29 +105,13 @@ fn apply_to_float(function: MathFunction, value: f64, is_portable: bool) -> Resu
     check_float(result, &DataType::Double, is_infinity_allowed, is_zero_allowed).map(Some)
 }
 
-/// PostgreSQL calls the C library, as the other methods of `f64` do. `f64::cbrt` and a linked
-/// `cbrt` symbol both resolve to Rust's own implementation, whose last digit can differ.
-pub fn compute_cube_root(value: f64) -> Result<f64> {
-    type CubeRoot = Option<extern "C" fn(f64) -> f64>;
-    static CUBE_ROOT: LazyLock<CubeRoot> = LazyLock::new(|| {
-        // SAFETY: `dlsym` returns null or the address of the C function `double cbrt(double)`.
-        unsafe {
-            let address = libc::dlsym(libc::RTLD_NEXT, c"cbrt".as_ptr());
-            std::mem::transmute::<*mut libc::c_void, CubeRoot>(address)
-        }
-    });
-    let function =
-        CUBE_ROOT.ok_or_else(|| Error::unsupported("cbrt in a statically linked binary"))?;
-    Ok(function(value))
-}
-
-fn compute_float_power(base: f64, exponent: f64, is_portable: bool) -> Result<Value> {
+fn compute_float_power(base: f64, exponent: f64) -> Result<Value> {
     check_power_arguments(
         base == 0.0 && exponent < 0.0,
         base < 0.0 && exponent.floor() < exponent,
     )?;
     let has_infinity = base.is_infinite() || exponent.is_infinite();
-    let power = if is_portable { libm::pow(base, exponent) } else { base.powf(exponent) };
+    let power = pxfm::f_pow(base, exponent);
     check_float(power, &DataType::Double, has_infinity, has_infinity || base == 0.0)
 }
 

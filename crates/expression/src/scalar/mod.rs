@@ -8,6 +8,7 @@ pub mod datetime_format;
 mod datetime_template;
 pub mod extract;
 mod finalize;
+mod infinite_numeric;
 pub mod infinity;
 mod like;
 pub mod math;
@@ -33,16 +34,13 @@ pub struct Call<'a> {
     pub function: Function,
     pub arguments: &'a [Expr],
     pub result_type: &'a DataType,
-    /// Whether a floating-point function avoids the C library.
-    pub is_portable: bool,
-
     /// The last argument of a [`Function::Zoned`].
     zone: OnceCell<Result<TimeZone>>,
 }
 
 impl<'a> Call<'a> {
     pub fn new(function: Function, arguments: &'a [Expr], result_type: &'a DataType) -> Self {
-        Self { function, arguments, result_type, is_portable: false, zone: OnceCell::new() }
+        Self { function, arguments, result_type, zone: OnceCell::new() }
     }
 
     pub fn get_argument_type(&self, index: usize) -> &DataType {
@@ -90,6 +88,9 @@ impl<'a> Call<'a> {
             return Ok(Value::Null);
         }
         if let Some(result) = infinity::apply_to_infinity(function, self, values) {
+            return result;
+        }
+        if let Some(result) = infinite_numeric::apply_to_infinite_numeric(function, self, values) {
             return result;
         }
         match (function, values) {

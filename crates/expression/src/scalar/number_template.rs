@@ -56,6 +56,9 @@ fn round_number(value: &Value, data_type: &DataType, scale: usize) -> Result<Num
         let scale = i16::try_from(scale).map_err(|_| Numeric::create_overflow_error())?;
         return Ok(convert_to_numeric(value, data_type)?.round(scale.into()));
     };
+    if float.is_infinite() {
+        return Err(Error::unsupported("an infinite value in a number template"));
+    }
     let digit_count: usize = if *data_type == DataType::Real { 6 } else { 15 };
     let scale = scale.min(digit_count.saturating_sub(format!("{:.0}", float.abs()).len()));
     format!("{float:.scale$}").parse()

@@ -185,8 +185,8 @@ fn convert_to_float(value: &Numeric, precision: usize) -> DBig {
 /// The natural logarithm of a positive value, which may be beyond the range of a double.
 fn estimate_logarithm(value: &Numeric) -> f64 {
     match value.get_magnitude() {
-        0 | 1 => (value - &1.into()).to_f64().ln_1p(),
-        -300..300 => value.to_f64().ln(),
+        0 | 1 => pxfm::f_log1p((value - &1.into()).to_f64()),
+        -300..300 => pxfm::f_log(value.to_f64()),
         magnitude => f64::from(magnitude) * LN_10,
     }
 }
@@ -196,7 +196,7 @@ fn estimate_logarithm_weight(value: &Numeric) -> i32 {
     if distance.compare(&Numeric::new(1, 1)).is_gt() {
         // PostgreSQL reads only the first two groups of four digits.
         let prefix = value.rescale(4 * (1 - value.get_leading_group().0), Rounding::TowardZero);
-        return estimate_logarithm(&prefix).abs().log10() as i32;
+        return pxfm::f_log10(estimate_logarithm(&prefix).abs()) as i32;
     }
     if distance.is_zero() { 0 } else { distance.get_magnitude() - 1 }
 }

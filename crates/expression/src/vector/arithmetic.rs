@@ -81,10 +81,14 @@ pub fn compute_binary_math(
 ) -> Option<ColumnData> {
     if function == MathFunction::Power {
         let results = left.as_floats()?.zip_checked(&right.as_floats()?, |base, exponent| {
-            let power = base.powf(exponent);
+            let power = pxfm::f_pow(base, exponent);
             (power, !power.is_finite() | (power == 0.0) & (base != 0.0))
         });
         return results.map(ColumnData::Float);
+    }
+    if function == MathFunction::Atan2 {
+        let results = left.as_floats()?.zip_with(&right.as_floats()?, pxfm::f_atan2);
+        return Some(ColumnData::Float(results));
     }
     let (left, right) = (left.as_integers()?, right.as_integers()?);
     Some(ColumnData::Integer(match function {

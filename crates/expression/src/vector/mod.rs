@@ -165,8 +165,13 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
                 right,
             )?
         }
+        (CheckFinite, [Datum::Column(column)])
+            if matches!(column.data, ColumnData::Decimal { .. }) =>
+        {
+            column.data.clone()
+        }
         (Negate, [Datum::Column(column)]) => arithmetic::compute_unary(call, &column.data)?,
-        (Math(function), _) if !call.is_portable => {
+        (Math(function), _) => {
             numeric::round_numerics(function, inputs, row_count).or_else(|| match inputs {
                 [Datum::Column(column)] => arithmetic::compute_unary(call, &column.data),
                 [left, right] => arithmetic::compute_binary_math(function, left, right),

@@ -101,7 +101,7 @@ impl Case {
         }
     }
 
-    /// The calls that `docs/functions.md` lists as failing on one side. No two values may differ.
+    /// The calls that `docs/functions.md` lists as failing on one side, or as differing in the last digit.
     fn is_documented_difference(&self, expected: &str, actual: &str) -> bool {
         let is_error =
             |outcome: &str| outcome.starts_with(|character: char| character.is_ascii_digit());
@@ -110,6 +110,13 @@ impl Case {
             // Both are no rows.
             "generate_series" => {
                 self.arguments.contains(&None) && expected == format!("{actual}={{}}")
+            }
+            "log" | "log10" | "sinh" | "cosh" | "tanh" | "cbrt" | "||/" | "atan2" => {
+                let parse_bits = |outcome: &str| {
+                    Some(outcome.strip_prefix("double precision=")?.parse::<f64>().ok()?.to_bits())
+                };
+                let pair = parse_bits(expected).zip(parse_bits(actual));
+                pair.is_some_and(|(expected, actual)| expected.abs_diff(actual) <= 2)
             }
             "to_date" | "to_timestamp" => actual == "22007",
             "make_interval" => actual == "22008",

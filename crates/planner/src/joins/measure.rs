@@ -153,8 +153,10 @@ impl Measure {
         }
         let check_operand = |operand: &Expr| {
             let data_type = operand.get_type().clone();
-            let needs_check =
-                self.checks_operands && get_sum_type(&data_type) == DataType::ExactFloat;
+            let can_be_infinite = get_sum_type(&data_type) == DataType::ExactFloat
+                || operand.can_be_infinite_numeric()
+                    && self.factors.iter().any(|factor| factor.expr.can_be_infinite_numeric());
+            let needs_check = self.checks_operands && can_be_infinite;
             if needs_check {
                 Expr::call(Function::CheckFinite, vec![operand.clone()], data_type)
             } else {

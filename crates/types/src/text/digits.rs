@@ -32,6 +32,10 @@ pub fn write_decimal(output: &mut Vec<u8>, mantissa: i64, scale: u16) {
 }
 
 pub fn write_numeric(output: &mut Vec<u8>, value: &Numeric) {
+    if value.is_infinite() {
+        let text = if value.is_negative() { "-Infinity" } else { "Infinity" };
+        return output.extend_from_slice(text.as_bytes());
+    }
     let mut write = |digits: &str| write_scaled(output, value.is_negative(), digits, value.scale);
     match value.to_small() {
         Some(small) => write(itoa::Buffer::new().format(small.mantissa.unsigned_abs())),
