@@ -11,5 +11,6 @@
 - **Cost:** Such a statement is bound twice, and with an invalid row it runs twice.
 - **Test:** `view_barriers::fallible_filter_prunes_a_cte_with_two_uses`. Statements of that form failed on running nodes before the fix.
   `fallible_filter_prunes_an_inner_view_for_a_restricted_role` and `fallible_filter_prunes_a_cte_in_a_routed_transaction` were expected failures.
-- **Regression (fixed, no test):** pruning the other side of a join inside a materialized CTE changes rows that the outer filter discards. A division by such a count then fails with `22012`, in 2 of a tester's 150 queries.
+- **Regression (fixed):** pruning the other side of a join inside a materialized CTE changes rows that the outer filter discards. A division by such a count then fails with `22012`, in 2 of a tester's 150 queries.
   It also revealed rows that a restricted view omits. Only inner joins and semijoins now pass such a filter to their other side.
+  The test is `filter_on_a_home_reveals_no_row_that_an_outer_or_anti_join_omits`.

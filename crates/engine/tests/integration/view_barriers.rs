@@ -313,3 +313,26 @@ async fn rows_that_spill_before_a_fence_is_needed_are_stored_once() {
     ))
     .await;
 }
+
+/// `open_notes` omits the note of `s002`, which has a match in `blocked`. If the filter on `site`
+/// pruned that table, the note would reach the cast, whose error shows it.
+#[tokio::test(start_paused = true)]
+async fn filter_on_a_home_reveals_no_row_that_an_outer_or_anti_join_omits() {
+    let schema = "CREATE TABLE notes (site TEXT, note TEXT); CREATE TABLE blocked (id INT)";
+    let cluster = TestCluster::start(build_ring(), schema, 1).await.unwrap();
+    let script = "0: INSERT INTO notes VALUES ('s000', '1'), ('s002', 'secret') => INSERT 0 2
+        2: INSERT INTO blocked VALUES (1) => INSERT 0 1
+        0: CREATE ROLE clerk NOACCESS PASSWORD 'first' => CREATE ROLE";
+    crate::harness::check_script(&cluster, script).await;
+    for source in [
+        "notes LEFT JOIN blocked b ON b.cutwise_node = site WHERE b.id IS NULL",
+        "notes WHERE NOT EXISTS (SELECT FROM blocked b WHERE b.cutwise_node = site)",
+    ] {
+        let script = format!(
+            "0: DROP VIEW IF EXISTS open_notes; CREATE VIEW open_notes AS SELECT site, note FROM {source} => CREATE VIEW
+            0: GRANT SELECT ON open_notes TO clerk => GRANT
+            0@clerk: SELECT note FROM open_notes WHERE note::int > 0 AND substr(site, 2)::int < 1 => [1]"
+        );
+        crate::harness::check_script(&cluster, &script).await;
+    }
+}
