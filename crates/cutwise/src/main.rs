@@ -10,6 +10,7 @@ mod connection_string;
 mod credentials;
 mod file_arguments;
 mod files;
+mod logging;
 mod memory_limit;
 mod output;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]

@@ -1,12 +1,10 @@
 //! The runtime, signals and resource limits of this process.
 
-use std::io::{self, IsTerminal};
+use std::io;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::prelude::*;
 
 /// As deep as the main thread's stack, for the recursion of the parser and the planner.
 const THREAD_STACK_BYTES: usize = 8 << 20;
@@ -22,20 +20,6 @@ pub fn run_async<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     let result = runtime.block_on(task);
     runtime.shutdown_background();
     result
-}
-
-/// Logs to standard error: as text on a terminal, and as JSON lines otherwise.
-pub fn initialize_logging(level: LevelFilter) {
-    // The consensus library logs each retry to an unreachable voter as an error.
-    let library_level = if level >= LevelFilter::DEBUG { level } else { LevelFilter::OFF };
-    let filter = Targets::new().with_target("cutwise", level).with_default(library_level);
-    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr);
-    let layer = if io::stderr().is_terminal() {
-        layer.boxed()
-    } else {
-        layer.json().flatten_event(true).boxed()
-    };
-    tracing_subscriber::registry().with(layer).with(filter).init();
 }
 
 /// Returns whether SIGHUP was ignored before, as it is under `nohup`.

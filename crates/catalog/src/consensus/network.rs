@@ -14,6 +14,7 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::Instant;
 
 use super::min_terms::TermsByVoter;
 use super::state_machine::{AppliedState, RaftSnapshot};
@@ -93,13 +94,20 @@ pub(super) struct VoterConnection {
     mesh: Mesh,
     store: VoterStore,
     voter: NodeId,
+    /// Twice the duration of the last heartbeat. A route can be slower than the topology says.
+    min_heartbeat_timeout: Duration,
 }
 
 impl RaftNetworkFactory<RaftTypes> for VoterNetwork {
     type Network = VoterConnection;
 
     async fn new_client(&mut self, target: u16, _: &EmptyNode) -> VoterConnection {
-        VoterConnection { mesh: self.0.clone(), store: self.1.clone(), voter: NodeId(target) }
+        VoterConnection {
+            mesh: self.0.clone(),
+            store: self.1.clone(),
+            voter: NodeId(target),
+            min_heartbeat_timeout: Duration::ZERO,
+        }
     }
 }
 
@@ -107,8 +115,9 @@ impl VoterConnection {
     async fn send_request<T: DeserializeOwned>(
         &self,
         request: Request,
+        timeout: Duration,
     ) -> Result<T, Unreachable<RaftTypes>> {
-        let reply = call_voter(&self.mesh, self.voter, &request, VOTER_CALL_TIMEOUT).await;
+        let reply = call_voter(&self.mesh, self.voter, &request, timeout).await;
         let declined = || Error::new(SqlState::UNAVAILABLE, "the voter is not running");
         reply.and_then(|reply| reply.ok_or_else(declined)).map_err(|error| Unreachable::new(&error))
     }
@@ -122,28 +131,43 @@ impl RaftNetworkV2<RaftTypes> for VoterConnection {
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<RaftTypes>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> RpcResult<AppendResult<RaftTypes>> {
-        let reply: AppendReply = self
-            .send_request(Request::AppendEntries(request, self.store.get_fingerprint()))
-            .await?;
-        Ok(reply.map_err(Into::into))
+        // The TTL is a heartbeat interval, in which entries may not cross a slow link and reach a disk.
+        let (is_heartbeat, start_time) = (request.entries.is_empty(), Instant::now());
+        let timeout = match is_heartbeat {
+            true => option.soft_ttl().max(self.min_heartbeat_timeout),
+            false => VOTER_CALL_TIMEOUT,
+        };
+        let request = Request::AppendEntries(request, self.store.get_fingerprint());
+        let reply = self.send_request::<AppendReply>(request, timeout).await;
+        if is_heartbeat {
+            self.min_heartbeat_timeout = VOTER_CALL_TIMEOUT.min(2 * start_time.elapsed());
+        }
+        Ok(reply?.map_err(Into::into))
     }
 
     async fn vote(
         &mut self,
         request: VoteRequest<RaftTypes>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> RpcResult<VoteResponse<RaftTypes>> {
-        Ok(self.send_request(Request::Vote(request, self.store.get_fingerprint())).await?)
+        Ok(self
+            .send_request(Request::Vote(request, self.store.get_fingerprint()), option.soft_ttl())
+            .await?)
     }
 
     async fn pre_vote(
         &mut self,
         request: VoteRequest<RaftTypes>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> RpcResult<VoteResponse<RaftTypes>> {
-        Ok(self.send_request(Request::PreVote(request, self.store.get_fingerprint())).await?)
+        Ok(self
+            .send_request(
+                Request::PreVote(request, self.store.get_fingerprint()),
+                option.soft_ttl(),
+            )
+            .await?)
     }
 
     async fn full_snapshot(
@@ -153,6 +177,67 @@ impl RaftNetworkV2<RaftTypes> for VoterConnection {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
-        Ok(self.send_request(Request::InstallSnapshot { vote, state: snapshot.snapshot }).await?)
+        Ok(self
+            .send_request(
+                Request::InstallSnapshot { vote, state: snapshot.snapshot },
+                VOTER_CALL_TIMEOUT,
+            )
+            .await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cutwise_disk::MemoryDisk;
+    use cutwise_topology::Topology;
+    use cutwise_transport::{MemoryNetwork, MeshConfig};
+    use tokio_util::sync::CancellationToken;
+
+    use super::super::store::{RaftLog, VoterState};
+    use super::*;
+    use crate::file::CatalogFile;
+
+    #[tokio::test(start_paused = true)]
+    async fn unanswered_vote_ends_at_its_ttl_and_heartbeats_back_off_from_theirs() {
+        cutwise_runtime::run_inline_on_this_thread();
+        let (network, shutdown) = (MemoryNetwork::new(), CancellationToken::new());
+        let topology = Arc::new(Topology::from_pairs(2, &[(0, 1)]).unwrap());
+        let [mesh, _silent_peer] = [NodeId(0), NodeId(1)].map(|node| {
+            let config = MeshConfig {
+                identity: Default::default(),
+                memory: cutwise_runtime::MemoryBudget::unlimited(),
+                node,
+                topology: topology.clone(),
+                connector: network.create_connector(node),
+                emulates_latency: true,
+                is_unreadable: false,
+                seed: node.0.into(),
+            };
+            Mesh::start(config, shutdown.clone())
+        });
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let catalog = CatalogSnapshot::genesis(topology, Vec::new(), Vec::new()).unwrap();
+        let state = VoterState { vote: None, log: RaftLog::new(Arc::new(catalog)) };
+        let file = CatalogFile::new(Arc::new(MemoryDisk::default()), "catalog-consensus", shutdown);
+        let mut connection =
+            VoterNetwork(mesh, VoterStore::new(state, file)).new_client(1, &EmptyNode {}).await;
+        let (vote, option) = (Vote::new(1, 0), RPCOption::new(Duration::from_millis(400)));
+
+        let start_time = Instant::now();
+        connection.vote(VoteRequest::new(vote, None), option.clone()).await.unwrap_err();
+        assert_eq!(start_time.elapsed(), option.soft_ttl());
+        for factor in [1, 2, 4] {
+            let start_time = Instant::now();
+            let heartbeat = AppendEntriesRequest {
+                vote,
+                prev_log_id: None,
+                entries: Vec::new(),
+                leader_commit: None,
+            };
+            connection.append_entries(heartbeat, option.clone()).await.unwrap_err();
+            assert_eq!(start_time.elapsed(), factor * option.soft_ttl());
+        }
     }
 }

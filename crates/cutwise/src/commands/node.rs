@@ -22,10 +22,10 @@ use crate::addresses::{ListenAddresses, LoopbackConnector};
 use crate::commands::seed::check_seed_completion;
 use crate::configuration::{CREDENTIALS_DIRECTORY, ClusterDefinition};
 use crate::credentials::read_roles;
+use crate::logging::Logger;
 use crate::memory_limit::choose_default_memory_limit;
 use crate::process::{
-    ignore_hangup_signal, initialize_logging, raise_file_limit, run_async,
-    watch_termination_signals,
+    ignore_hangup_signal, raise_file_limit, run_async, watch_termination_signals,
 };
 
 /// How long running statements may continue after a termination signal.
@@ -122,13 +122,16 @@ impl Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     ignore_hangup_signal();
-    initialize_logging(arguments.log_level);
+    let logger = Logger::start(arguments.log_level);
     raise_file_limit();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     crate::pages::configure_pages(choose_memory_limit(arguments.memory_limit_mib));
     #[cfg(target_os = "linux")]
     crate::process::prioritize_thread();
-    run_async(serve_node(arguments))
+    run_async(async {
+        tokio::spawn(logger.report_dropped_lines());
+        serve_node(arguments).await
+    })
 }
 
 fn choose_memory_limit(limit_mib: Option<usize>) -> usize {

@@ -1,10 +1,12 @@
 //! Clients that send nothing or wrong passwords, and terminals that disconnect.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use tokio::time::timeout;
 
 use crate::harness::{Node, Process, Workspace, send_signal, wait_until};
 
@@ -48,6 +50,13 @@ fn restart_with_log(
     (process, log_path)
 }
 
+/// Another thread writes the log, so a line may follow the reply of its statement.
+fn wait_for_log(path: &std::path::Path, text: &str) -> String {
+    let read_log = || std::fs::read_to_string(path).unwrap();
+    wait_until("the line is logged", || read_log().contains(text));
+    read_log()
+}
+
 #[test]
 fn wrong_http_passwords_are_limited_and_logged() {
     let workspace = Workspace::new();
@@ -69,7 +78,7 @@ fn wrong_http_passwords_are_limited_and_logged() {
         })
     });
     node.run_sql("SELECT 1").unwrap();
-    let log = std::fs::read_to_string(log_path).unwrap();
+    let log = wait_for_log(&log_path, "failed login");
     assert!(log.contains(r#""failed login","address":"127.0.0.1","role":"analyst""#), "{log}");
 }
 
@@ -96,7 +105,7 @@ fn access_changes_denials_and_refusals_are_logged_without_passwords() {
     node.run_sql("SELECT * FROM readings FOR UPDATE").unwrap_err();
     let dsn = format!("postgresql://clerk:unlogged@{}", node.dsn.split_once('@').unwrap().1);
     crate::harness::run_sql(&dsn, "SELECT * FROM readings").unwrap_err();
-    let log = std::fs::read_to_string(log_path).unwrap();
+    let log = wait_for_log(&log_path, "statement denied");
     for expected in [
         r#""role created","user":"operator","role":"clerk""#,
         r#""access changed","user":"operator","change":"SetPrivileges"#,
@@ -106,4 +115,48 @@ fn access_changes_denials_and_refusals_are_logged_without_passwords() {
         assert!(log.contains(expected), "{log} lacks {expected}");
     }
     assert!(!log.contains("unlogged"));
+}
+
+#[tokio::test]
+async fn node_serves_while_its_log_is_not_read_and_then_reports_the_dropped_lines() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let node = &cluster.nodes[0];
+    node.kill_process();
+    let (reader, writer) = std::io::pipe().unwrap();
+    let mut command = Command::new(&node.command[0]);
+    let _process = Process::spawn(
+        command.args(&node.command[1..]).args(["--log-level", "info"]).stderr(writer),
+    );
+    // Dropped first, so that a node that is blocked on the pipe can stop.
+    let reader = BufReader::new(reader);
+    wait_until("the node accepts clients", || node.run_sql("SELECT 1").is_ok());
+    let client = node.connect().await.unwrap();
+    for _ in 0..5000 {
+        let refusal = timeout(Duration::from_secs(30), client.simple_query("LISTEN events")).await;
+        refusal.expect("the node is blocked").unwrap_err();
+    }
+    assert!(reader.lines().any(|line| line.unwrap().contains("dropped log lines")));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn session_ends_if_its_client_vanishes_before_a_reply() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let node = &cluster.nodes[0];
+    let socket = TcpStream::connect(node.dsn.split(['@', '/']).nth(3).unwrap()).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let stream = tokio::net::TcpStream::from_std(socket.try_clone().unwrap()).unwrap();
+    let config: tokio_postgres::Config = node.dsn.parse().unwrap();
+    let (client, connection) = config.connect_raw(stream, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client.simple_query("SET cutwise.send_timeout = '1s'; BEGIN").await.unwrap();
+    let query = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'";
+    assert_eq!(node.run_sql(query).unwrap(), "1");
+    // This socket now discards every packet, and so acknowledges none.
+    let discard_packet = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    socket2::SockRef::from(&socket).attach_filter(&[discard_packet]).unwrap();
+    timeout(Duration::from_millis(100), client.simple_query("SELECT 1")).await.unwrap_err();
+    wait_until("the session ends", || node.run_sql(query).unwrap() == "0");
 }

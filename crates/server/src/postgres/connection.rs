@@ -77,7 +77,7 @@ impl Connection {
 
     /// Returns the error that ends the session, or `None` if the client leaves.
     async fn handle_messages(&mut self, drain: &CancellationToken) -> io::Result<Option<Error>> {
-        self.writer.send_timeout = self.session.get_send_timeout();
+        self.writer.send_timeout.send_replace(self.session.get_send_timeout());
         self.send_ready_status().await?;
         // Both describe the messages since the last `ReadyForQuery`.
         let (mut is_in_request, mut has_executed) = (false, false);
@@ -186,7 +186,7 @@ impl Connection {
         let cancel_handle = self.session.get_cancel_handle();
         let execution = self.session.execute_command(command, parameters, is_last);
         let outcome = run_until_disconnect(&mut self.reader, cancel_handle, execution).await;
-        self.writer.send_timeout = self.session.get_send_timeout();
+        self.writer.send_timeout.send_replace(self.session.get_send_timeout());
         if command.ends_transaction() {
             self.close_expired_portals();
         }

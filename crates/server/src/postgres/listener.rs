@@ -2,26 +2,23 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cutwise_engine::Node;
+use futures::FutureExt;
 use pgwire::tokio::TlsAcceptor;
-use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::cancel::CancelRegistry;
+use super::peer_timeout::PeerTimeout;
 use super::startup::open_connection;
 use crate::LoginLimiter;
 use crate::acceptor::{Acceptor, SocketPermit};
 
 /// Sockets beyond the sessions, so that a full node still sends refusals and takes cancel requests.
 const SPARE_SOCKET_COUNT: usize = 128;
-/// Detects a client that vanished without closing its connection, within 20 s.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(1));
 
 pub struct PostgresConfig {
     pub tls: Arc<rustls::ServerConfig>,
@@ -83,11 +80,17 @@ async fn accept_connections(listener: TcpListener, server: &Arc<Server>, tasks: 
 }
 
 async fn serve_socket(socket: TcpStream, server: &Server, permit: SocketPermit) -> io::Result<()> {
-    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    let peer_timeout = PeerTimeout::start(&socket)?;
     let startup = open_connection(socket, server);
     let startup = server.drain.run_until_cancelled(permit.run_until_evicted(startup));
-    match startup.await.flatten().transpose()?.flatten() {
-        Some(connection) => connection.serve_messages(&server.drain).await,
-        None => Ok(()),
+    let Some(connection) = startup.await.flatten().transpose()?.flatten() else { return Ok(()) };
+    let send_timeout = connection.writer.send_timeout.subscribe();
+    let service = connection.serve_messages(&server.drain);
+    // A statement that is running must end through its cancellation, so the service is not dropped.
+    let limit = peer_timeout.limit_send_time(send_timeout).then(|_| std::future::pending());
+    tokio::select! {
+        biased;
+        result = service => result,
+        result = limit => result,
     }
 }

@@ -10,6 +10,7 @@ mod copy;
 mod extended;
 mod listener;
 mod message_layout;
+mod peer_timeout;
 mod portal;
 mod startup;
 mod wire;

@@ -19,6 +19,7 @@ use pgwire::messages::{
 };
 use pgwire::tokio::server::MaybeTls;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::watch;
 
 use super::message_layout::is_well_formed;
 
@@ -81,7 +82,7 @@ pub struct MessageReader {
 pub struct MessageWriter {
     socket: WriteHalf<MaybeTls>,
     /// How long a write may make no progress.
-    pub send_timeout: Duration,
+    pub send_timeout: watch::Sender<Duration>,
     buffer: BytesMut,
 }
 
@@ -102,7 +103,11 @@ pub fn split_socket(socket: MaybeTls, buffer: BytesMut) -> (MessageReader, Messa
             last_reservation: None,
             discarded_byte_count: 0,
         },
-        MessageWriter { socket: write_half, send_timeout: Duration::MAX, buffer: BytesMut::new() },
+        MessageWriter {
+            socket: write_half,
+            send_timeout: watch::Sender::new(Duration::MAX),
+            buffer: BytesMut::new(),
+        },
     )
 }
 
@@ -290,20 +295,24 @@ impl MessageWriter {
         Ok(())
     }
 
+    fn get_send_timeout(&self) -> Duration {
+        *self.send_timeout.borrow()
+    }
+
     pub async fn flush(&mut self) -> io::Result<()> {
         for chunk in self.buffer.chunks(BUFFER_BYTES) {
-            limit_send_time(self.send_timeout, self.socket.write_all(chunk)).await?;
+            limit_send_time(self.get_send_timeout(), self.socket.write_all(chunk)).await?;
         }
         self.buffer.clear();
         if self.buffer.capacity() > 2 * BUFFER_BYTES {
             self.buffer = BytesMut::new();
         }
-        limit_send_time(self.send_timeout, self.socket.flush()).await
+        limit_send_time(self.get_send_timeout(), self.socket.flush()).await
     }
 
     /// Sends TLS's `close_notify`, without which a client reports a truncated connection.
     pub async fn close(&mut self) -> io::Result<()> {
-        limit_send_time(self.send_timeout, self.socket.shutdown()).await
+        limit_send_time(self.get_send_timeout(), self.socket.shutdown()).await
     }
 
     pub fn queue_command_tag(&mut self, tag: String) -> io::Result<()> {
