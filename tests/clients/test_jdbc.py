@@ -27,6 +27,7 @@ def test_driver_creates_loads_and_queries_a_table(dsn):
         "column taken_at timestamp 29 YES",
         "column name varchar 20 YES",
         "key id",
+        "schema cutwise",
         "schema pg_catalog",
         "schema public",
         "reference reading jdbc_readings id",

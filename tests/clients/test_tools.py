@@ -24,7 +24,8 @@ def create_tables(dsns):
 
 def test_pgcli_refreshes_its_completions(dsn):
     executor = PGExecute(dsn=dsn)
-    assert executor.search_path() == executor.schemata() == ["pg_catalog", "public"]
+    assert executor.search_path() == ["pg_catalog", "public"]
+    assert executor.schemata() == ["cutwise", "pg_catalog", "public"]
     assert ("public", "tool_readings") in list(executor.tables())
     columns = [
         row[2:4] for row in executor.table_columns() if row[1] == "tool_readings"
@@ -63,7 +64,8 @@ def test_asyncpg_pool_lists_tables_and_columns(dsn):
 def test_adbc_reads_arrow_tables(dsn):
     with adbc_driver_postgresql.dbapi.connect(dsn) as connection:
         objects = connection.adbc_get_objects(table_name_filter="tool_readings")
-        [schema] = objects.read_all().to_pylist()[0]["catalog_db_schemas"]
+        schemas = objects.read_all().to_pylist()[0]["catalog_db_schemas"]
+        [schema] = [schema for schema in schemas if schema["db_schema_tables"]]
         [table] = schema["db_schema_tables"]
         assert [column["column_name"] for column in table["table_columns"]] == [
             "Meter",

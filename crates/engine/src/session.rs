@@ -501,6 +501,10 @@ impl Session {
                 self.fetch_rows(&name, direction, columns.is_some())?
             }
             Statement::CloseCursor(name) => self.close_cursors(name.as_deref())?,
+            Statement::CreatePublicSchema => {
+                self.notices.push("schema \"public\" already exists, skipping".into());
+                StatementResult::from_tag("CREATE SCHEMA")
+            }
             Statement::Unlisten => StatementResult::from_tag("UNLISTEN"),
             Statement::DiscardAll => self.discard_state()?,
             write => {

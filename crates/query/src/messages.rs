@@ -36,17 +36,27 @@ pub(crate) fn create_unavailable_error(
     homes: &NodeSet,
     timeout: Duration,
 ) -> Error {
-    let scans =
-        plan.list_scans().into_iter().filter(|scan| !scan.homes.intersection(homes).is_empty());
-    let schemas = scans.filter_map(|scan| catalog.get_table_by_id(scan.table));
-    let table_names: BTreeSet<String> =
-        schemas.map(|schema| format!("\"{}\"", schema.name)).collect();
-    let table_names = Vec::from_iter(table_names).join(", ");
-    let node_names = format_node_names(&catalog.topology, homes);
+    let format_table_names = |is_affected: &dyn Fn(&NodeSet) -> bool| {
+        let scans = plan.list_scans().into_iter();
+        let scans = scans.filter(|scan| !scan.homes.is_empty() && is_affected(&scan.homes));
+        let schemas = scans.filter_map(|scan| catalog.get_table_by_id(scan.table));
+        let names = BTreeSet::from_iter(schemas.map(|schema| format!("\"{}\"", schema.name)));
+        Vec::from_iter(names).join(", ")
+    };
+    let advice = match format_table_names(&|scanned| scanned.is_subset(homes)) {
+        names if names.is_empty() => {
+            "to leave them out, add the predicate cutwise_node IN (SELECT \
+            node FROM cutwise.nodes WHERE is_readable)"
+                .into()
+        }
+        names => {
+            format!("the query reads no other fragment of {names}, so retry when they are back")
+        }
+    };
     let message = format!(
-        "no current copy of the fragments of {table_names} on {node_names} was reachable for \
-         {timeout:?}; to leave them out, add the predicate cutwise_node IN (SELECT node FROM \
-         cutwise.nodes WHERE is_readable)"
+        "no current copy of the fragments of {} on {} was reachable for {timeout:?}; {advice}",
+        format_table_names(&|scanned| !scanned.intersection(homes).is_empty()),
+        format_node_names(&catalog.topology, homes)
     );
     Error::new(SqlState::UNAVAILABLE, message)
 }

@@ -139,6 +139,8 @@ pub enum Statement {
     DiscardAll,
     /// Has no effect, because there is no `LISTEN`.
     Unlisten,
+    /// Has no effect, because it has `IF NOT EXISTS`.
+    CreatePublicSchema,
     /// Refreshes the statistics of every table, whichever tables the statement lists.
     Analyze,
     /// Compaction is automatic, so it has an effect only with `FULL` or `ANALYZE`.

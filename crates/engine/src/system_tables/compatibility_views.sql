@@ -2,7 +2,7 @@
 
 CREATE VIEW pg_catalog.pg_namespace AS
 SELECT *, 10 AS nspowner
-FROM (VALUES (11, 'pg_catalog'), (2200, 'public')) AS namespaces (oid, nspname);
+FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (12000, 'cutwise')) AS namespaces (oid, nspname);
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1 AS oid, 'cutwise' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate,
@@ -31,7 +31,7 @@ FROM cutwise.roles
 WHERE settings <> '{}';
 
 CREATE VIEW pg_catalog.pg_class AS
-SELECT *, 2200 AS relnamespace, 10 AS relowner,
+SELECT *, 10 AS relowner,
     -- psql looks for keys and foreign keys only if these are true.
     relkind = 'r' AS relhasindex, relkind = 'r' AS relhastriggers,
     'p' AS relpersistence, 'd' AS relreplident, 0 AS relchecks, 0 AS reloftype,
@@ -48,16 +48,19 @@ SELECT *, 2200 AS relnamespace, 10 AS relowner,
                 WITH ORDINALITY AS letters (privilege, letter, letter_index) USING (privilege)
             GROUP BY table_name, role_name
         ) AS grants
-        WHERE table_name = relname
+        WHERE table_name = relname AND relnamespace = 2200
     ) AS relacl
 FROM (
     SELECT oid, table_name AS relname,
         CASE WHEN view_definition IS NULL THEN 'r' ELSE 'v' END AS relkind,
         string_to_array(nullif(concat_ws('|', 'nodes=' || nodes,
-            'retention_column=' || retention_column, 'retention=' || retention), ''), '|') AS reloptions
+            'retention_column=' || retention_column, 'retention=' || retention), ''), '|') AS reloptions,
+        2200 AS relnamespace
     FROM cutwise.tables
     UNION ALL
-    SELECT oid, constraint_name, 'i', NULL FROM cutwise.constraints WHERE referenced_oid IS NULL
+    SELECT oid, constraint_name, 'i', NULL, 2200 FROM cutwise.constraints WHERE referenced_oid IS NULL
+    UNION ALL
+    SELECT table_oid, table_name, 'v', NULL, 12000 FROM cutwise.system_columns WHERE ordinal_position = 1
 ) AS relations;
 
 -- Clients find a primary key through its index.
@@ -79,7 +82,7 @@ SELECT table_oid AS attrelid, column_name AS attname, ordinal_position AS attnum
     (data_type LIKE '%[]')::integer AS attndims,
     false AS attisdropped, 0 AS attcollation, '' AS attidentity, '' AS attgenerated,
     'p' AS attstorage, '' AS attcompression, -1 AS attstattarget, NULL::text[] AS attacl
-FROM cutwise.columns;
+FROM (TABLE cutwise.columns UNION ALL TABLE cutwise.system_columns) AS all_columns;
 
 CREATE VIEW pg_catalog.pg_attrdef AS
 SELECT table_oid AS adrelid, ordinal_position AS adnum, column_default AS adbin

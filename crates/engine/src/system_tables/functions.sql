@@ -49,7 +49,7 @@ RETURN NULL::bigint;
 -- Every object that the catalog lists is on the search path.
 
 CREATE FUNCTION pg_table_is_visible(relation oid)
-RETURN relation = relation;
+RETURN relation::bigint NOT BETWEEN 12001 AND 12999;
 
 CREATE FUNCTION pg_type_is_visible(data_type oid)
 RETURN data_type = data_type;

@@ -22,6 +22,7 @@ use cutwise_types::{DataType, Value};
 pub use self::functions::{CATALOG_FUNCTIONS, build_internal_call};
 pub use self::objects::list_objects;
 pub use self::trace::{call_trace_function, find_trace_function};
+use crate::Node;
 use crate::bind_context::SessionContext;
 
 /// The query of each view, by schema and name.
@@ -33,6 +34,28 @@ static COMPATIBILITY_VIEWS: LazyLock<BTreeMap<(&str, &str), &str>> = LazyLock::n
     };
     statements.map(|statement| parse_view(statement).expect("the view is valid")).collect()
 });
+
+type RowLister = fn(&Node, &SessionContext) -> CatalogRelation;
+
+/// The tables of the schema `cutwise`.
+const SYSTEM_TABLES: &[(&str, RowLister)] = &[
+    ("nodes", |node, context| operations::list_nodes(node, context)),
+    ("advice", |node, _| advice::list_advice(node)),
+    ("links", |node, _| operations::list_links(node)),
+    ("fragments", |node, _| operations::list_fragments(node)),
+    ("replicas", |node, _| operations::list_replicas(node)),
+    ("queries", |node, context| activity::list_queries(node, context)),
+    ("cluster_queries", |_, context| activity::list_cluster_queries(context)),
+    ("sessions", |_, context| activity::list_sessions(context)),
+    ("tables", |_, context| schema::list_tables(&context.catalog)),
+    ("columns", |_, context| schema::list_columns(context)),
+    ("constraints", |_, context| schema::list_constraints(&context.catalog)),
+    ("roles", |_, context| access::list_roles(&context.catalog)),
+    ("privileges", |_, context| access::list_privileges(&context.catalog)),
+    ("settings", |_, context| activity::list_settings(context)),
+    ("types", |_, _| schema::list_types()),
+    ("system_columns", schema::list_system_columns),
+];
 
 pub fn read_system_table(
     context: &SessionContext,
@@ -49,24 +72,8 @@ pub fn read_system_table(
     if matches!(name, "tables" | "columns" | "constraints" | "roles" | "privileges") {
         context.lists_catalog.store(true, Ordering::Relaxed);
     }
-    Some(match name {
-        "nodes" => operations::list_nodes(node, context),
-        "advice" => advice::list_advice(node),
-        "links" => operations::list_links(node),
-        "fragments" => operations::list_fragments(node),
-        "replicas" => operations::list_replicas(node),
-        "queries" => activity::list_queries(node, context),
-        "cluster_queries" => activity::list_cluster_queries(context),
-        "sessions" => activity::list_sessions(context),
-        "tables" => schema::list_tables(&context.catalog),
-        "columns" => schema::list_columns(context),
-        "constraints" => schema::list_constraints(&context.catalog),
-        "roles" => access::list_roles(&context.catalog),
-        "privileges" => access::list_privileges(&context.catalog),
-        "settings" => activity::list_settings(context),
-        "types" => schema::list_types(),
-        _ => return None,
-    })
+    let (_, list_rows) = SYSTEM_TABLES.iter().find(|(other, _)| *other == name)?;
+    Some(list_rows(node, context))
 }
 
 /// Builds a table that has one row for each item, column by column.

@@ -4,15 +4,17 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::{CatalogObject, ObjectKind};
 use cutwise_types::{POSTGRES_TYPES, hash_text};
 
-use super::COMPATIBILITY_VIEWS;
 use super::schema::describe_constraints;
+use super::{COMPATIBILITY_VIEWS, SYSTEM_TABLES};
 use crate::DATABASE_NAME;
 
 /// PostgreSQL's built-in objects have lower identifiers.
 const FIRST_USER_OID: u64 = 16_384;
 /// Objects belong to the database, which stands in for a role with this OID.
 const OWNER_OID: i64 = 10;
-const SCHEMAS: [(i64, &str); 2] = [(11, "pg_catalog"), (2200, "public")];
+const SCHEMAS: [(i64, &str); 3] = [(11, "pg_catalog"), (2200, "public"), (12_000, "cutwise")];
+/// `pg_table_is_visible` has this range too.
+pub const FIRST_SYSTEM_TABLE_OID: i64 = 12_001;
 
 /// Derives an object identifier from a name, so that it is stable under other changes.
 pub fn compute_oid(name: &str) -> i64 {
@@ -35,10 +37,12 @@ fn list_relations(catalog: &CatalogSnapshot) -> impl Iterator<Item = CatalogObje
     let system_views = COMPATIBILITY_VIEWS.keys().map(|&(schema, name)| {
         create_object(compute_oid(&format!("{schema}.{name}")), Some(schema), name)
     });
+    let system_tables = (FIRST_SYSTEM_TABLE_OID..).zip(SYSTEM_TABLES);
     names
         .map(|name| create_object(compute_oid(name), Some("public"), name))
         .chain(keys.map(|key| create_object(key.oid, Some("public"), &key.name)))
         .chain(system_views)
+        .chain(system_tables.map(|(oid, (name, _))| create_object(oid, Some("cutwise"), name)))
 }
 
 /// Returns the start of the names of the input and output functions of the type `type_name`.

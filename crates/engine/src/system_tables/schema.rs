@@ -1,15 +1,21 @@
 //! The system tables of relations, columns, constraints and types.
 
+use std::sync::{Arc, OnceLock};
+
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_sql::{CatalogRelation, format_identifier};
+use cutwise_sql::{CatalogRelation, OutputColumn, format_identifier};
 use cutwise_types::{
     ColumnSchema, DataType, POSTGRES_TYPES, TableSchema, Value, format_value, quote_identifier,
 };
 
-use super::objects::{compute_oid, format_function_prefix};
+use super::objects::{FIRST_SYSTEM_TABLE_OID, compute_oid, format_function_prefix};
 use super::operations::join_names;
-use super::{Oid, TableBuilder};
+use super::{Oid, SYSTEM_TABLES, TableBuilder};
+use crate::Node;
 use crate::bind_context::SessionContext;
+
+/// The name and OID of a column's relation, its one-based position, and the column.
+type ColumnDescription<'a> = ((&'a str, i64), i64, ColumnSchema);
 
 pub struct Constraint {
     /// Also that of a primary key's index.
@@ -70,14 +76,43 @@ pub fn describe_columns(
 }
 
 pub fn list_columns(context: &SessionContext) -> CatalogRelation {
-    TableBuilder::new(describe_columns(context))
-        .add_column("table_name", |(name, ..)| name.to_string())
+    build_column_table(
+        describe_columns(context)
+            .map(|(name, position, column)| ((name.as_str(), compute_oid(name)), position, column)),
+    )
+}
+
+/// Lists the columns of the schema `cutwise`.
+pub fn list_system_columns(node: &Node, context: &SessionContext) -> CatalogRelation {
+    static COLUMNS: OnceLock<Vec<ColumnDescription>> = OnceLock::new();
+    let describe_tables = || {
+        // Building the tables must not affect the statement.
+        let node_selection = Arc::default();
+        let context =
+            SessionContext { is_describing_view: true, node_selection, ..context.clone() };
+        let mut descriptions = Vec::new();
+        for (oid, (name, list_rows)) in (FIRST_SYSTEM_TABLE_OID..).zip(SYSTEM_TABLES) {
+            if let CatalogRelation::Virtual { columns, .. } = list_rows(node, &context) {
+                let columns = (1..).zip(columns.into_iter().map(convert_output_column));
+                descriptions
+                    .extend(columns.map(|(position, column)| ((*name, oid), position, column)));
+            }
+        }
+        descriptions
+    };
+    let columns = (!context.is_describing_view).then(|| COLUMNS.get_or_init(describe_tables));
+    build_column_table(columns.into_iter().flatten().cloned())
+}
+
+fn build_column_table<'a>(columns: impl Iterator<Item = ColumnDescription<'a>>) -> CatalogRelation {
+    TableBuilder::new(columns)
+        .add_column("table_name", |((name, _), ..)| name.to_string())
         .add_column("column_name", |(.., column)| column.name.clone())
         .add_column("ordinal_position", |&(_, position, _)| position)
         .add_column("data_type", |(.., column)| column.data_type.to_string())
         .add_column("is_nullable", |(.., column)| column.is_nullable)
         .add_column("column_default", |(.., column)| column.default_sql.clone())
-        .add_column("table_oid", |(name, ..)| compute_oid(name))
+        .add_column("table_oid", |&((_, oid), ..)| oid)
         .add_column("type_oid", |(.., column)| Oid(column.data_type.get_oid()))
         .add_column("type_modifier", |(.., column)| i64::from(column.data_type.get_modifier()))
         .add_column("type_length", |(.., column)| i64::from(column.data_type.get_length()))
@@ -93,16 +128,11 @@ fn describe_view(context: &SessionContext, name: &str) -> Option<Vec<ColumnSchem
     let query = format!("SELECT * FROM public.{}", quote_identifier(name));
     let statement = cutwise_sql::parse(&query).ok()?.pop()?;
     let columns = cutwise_sql::describe(&statement, &context, &[]).ok()?.columns?.into_iter();
-    Some(
-        columns
-            .map(|column| ColumnSchema {
-                name: column.name,
-                data_type: column.data_type,
-                is_nullable: true,
-                default_sql: None,
-            })
-            .collect(),
-    )
+    Some(columns.map(convert_output_column).collect())
+}
+
+fn convert_output_column(OutputColumn { name, data_type }: OutputColumn) -> ColumnSchema {
+    ColumnSchema { name, data_type, is_nullable: true, default_sql: None }
 }
 
 pub fn list_constraints(catalog: &CatalogSnapshot) -> CatalogRelation {

@@ -196,3 +196,27 @@ async fn views_of_system_tables_keep_the_columns_of_their_release() {
         check_script(&cluster, script).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn unsupported_commands_are_named() {
+    crate::harness::check_on_new_cluster(
+        "0: CREATE SCHEMA IF NOT EXISTS public => CREATE SCHEMA
+         0: CREATE SCHEMA IF NOT EXISTS staging => 0A000 CREATE SCHEMA is not
+         0: SET ROLE clerk => 0A000 SET ROLE
+         0: DO $$ BEGIN END $$ => 0A000 DO
+         0: ALTER SYSTEM SET work_mem = '1GB' => 0A000 ALTER SYSTEM
+         0: CREATE PUBLICATION changes FOR ALL TABLES => 0A000 CREATE PUBLICATION
+         0: CREATE OR REPLACE RULE r AS ON INSERT TO counters DO NOTHING => 0A000 RULE
+         0: CREATE TABEL t (id INT) => 42601",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn catalog_describes_the_system_tables() {
+    crate::harness::check_on_new_cluster(
+        "0: SELECT relname, pg_table_is_visible(c.oid) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'cutwise' AND relname = 'queries' => [queries|f]
+         0: SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'cutwise.queries'::regclass AND attnum = 1 => [id|bigint]",
+    )
+    .await;
+}

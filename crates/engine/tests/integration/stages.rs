@@ -188,7 +188,7 @@ async fn a_plan_with_too_many_values_of_temporary_tables_is_refused() {
 async fn an_oversize_input_is_measured_without_being_held() {
     let script = "
         0: SET cutwise.max_query_time = '200ms' => SET
-        0: SELECT * FROM readings WHERE cutwise_node <> 's000' AND energy % 1 = 0 => 54000 must move";
+        0: SELECT * FROM readings WHERE cutwise_node <> 's000' AND energy % 1 = 0 => 54000 estimated to move";
     check_script(&start_cluster().await, script).await;
 }
 

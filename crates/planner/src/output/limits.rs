@@ -147,7 +147,7 @@ pub fn check_time_budget(planner: &Planner, routed: &RoutedPlan) -> Result<()> {
     let describe_join = |join| routed.column_names.insert_qualified_names(&format!(" for {join}"));
     let purpose = exchange.join.as_ref().map(describe_join).unwrap_or_default();
     let message = format!(
-        "the cheapest plan must move {:.0} bytes across the {}{purpose}, and needs {known_seconds:.3} s; \
+        "the cheapest plan is estimated to move {:.0} bytes across the {}{purpose} in {known_seconds:.3} s; \
          cutwise.max_query_time is {budget_seconds} s",
         bytes * exchange.transfer.known_share,
         cut.format_description(planner.context.topology),

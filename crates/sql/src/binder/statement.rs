@@ -85,7 +85,9 @@ impl Binder<'_> {
             }
             _ => {
                 let text = statement.to_string();
-                let is_keyword = |word: &&str| word.bytes().all(|byte| byte.is_ascii_uppercase());
+                let is_keyword = |word: &&str| {
+                    *word != "IF" && word.bytes().all(|byte| byte.is_ascii_uppercase())
+                };
                 Err(Error::unsupported(text.split(' ').take(3).take_while(is_keyword).join(" ")))
             }
         }

@@ -8,10 +8,23 @@ use sqlparser::tokenizer::Token;
 use super::access::parse_access_statement;
 use super::{
     ParseResult, ParsedStatement, Syntax, consume_any_words, consume_words, is_at_statement_end,
-    parse_name, parse_option_value, parse_optional_list,
+    parse_name, parse_option_value, parse_optional_list, starts_with_words,
 };
 use crate::binder::naming::get_unqualified_name;
 use crate::{IsolationLevel, Statement, TransactionModes};
+
+/// The first words of PostgreSQL's other commands.
+const UNSUPPORTED_COMMANDS: &str = "alter database,alter default privileges,alter system,call,\
+    checkpoint,cluster,comment,do,import foreign schema,listen,load,lock,merge,notify,\
+    prepare transaction,reassign owned,drop owned,refresh materialized view,reindex,security label,\
+    set constraints,set role,set local role,set session role,set session authorization,\
+    set local session authorization,set schema";
+/// The kinds of objects that no `CREATE`, `ALTER` or `DROP` supports.
+const UNSUPPORTED_OBJECTS: &str = "access method,aggregate,cast,collation,conversion,database,\
+    domain,event trigger,extension,foreign data wrapper,foreign table,function,language,\
+    large object,materialized view,operator,policy,procedure,publication,routine,rule,schema,\
+    sequence,server,statistics,subscription,tablespace,text search,transform,trigger,type,\
+    user mapping for";
 
 impl ParsedStatement {
     /// Returns the statement if it is a session, transaction or access command.
@@ -22,6 +35,10 @@ impl ParsedStatement {
 
 /// Returns `None`, and consumes nothing, if the next statement is not a command.
 pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement>> {
+    if consume_words(parser, "create schema if not exists public") {
+        return Ok(Some(Statement::CreatePublicSchema));
+    }
+    reject_unsupported_command(parser)?;
     Ok(Some(if consume_any_words(parser, &["begin", "start transaction"]) {
         consume_any_words(parser, &["work", "transaction"]);
         Statement::Begin(parse_transaction_modes(parser)?)
@@ -176,4 +193,20 @@ fn parse_setting_name(parser: &mut Parser) -> ParseResult<String> {
         parts.push(parse_name(parser)?);
     }
     Ok(parts.join(".").to_ascii_lowercase())
+}
+
+/// sqlparser reports a syntax error for many valid forms of these commands.
+fn reject_unsupported_command(parser: &mut Parser) -> ParseResult<()> {
+    let mut command = UNSUPPORTED_COMMANDS
+        .split(',')
+        .find(|words| starts_with_words(parser, 0, words))
+        .map(String::from);
+    for (verb, word_count) in [("create", 1), ("create or replace", 3), ("alter", 1), ("drop", 1)] {
+        if command.is_none() && starts_with_words(parser, 0, verb) {
+            let mut kinds = UNSUPPORTED_OBJECTS.split(',');
+            let kind = kinds.find(|words| starts_with_words(parser, word_count, words));
+            command = kind.map(|kind| format!("{verb} {}", kind.trim_end_matches(" for")));
+        }
+    }
+    command.map_or(Ok(()), |words| Err(Error::unsupported(words.to_ascii_uppercase()).into()))
 }

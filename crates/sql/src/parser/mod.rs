@@ -338,14 +338,19 @@ fn is_at_statement_end(parser: &Parser) -> bool {
 
 /// Consumes the space-separated unquoted `words` if they all come next.
 fn consume_words(parser: &mut Parser, words: &str) -> bool {
-    let is_match = words.split(' ').enumerate().all(|(index, expected)| {
-        matches!(&parser.peek_nth_token_ref(index).token, Token::Word(word)
-            if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
-    });
+    let is_match = starts_with_words(parser, 0, words);
     if is_match {
         words.split(' ').for_each(|_| parser.advance_token());
     }
     is_match
+}
+
+/// Whether the tokens after the next `offset` are the unquoted `words`.
+fn starts_with_words(parser: &Parser, offset: usize, words: &str) -> bool {
+    words.split(' ').enumerate().all(|(index, expected)| {
+        matches!(&parser.peek_nth_token_ref(offset + index).token, Token::Word(word)
+            if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
+    })
 }
 
 fn consume_any_words(parser: &mut Parser, alternatives: &[&str]) -> bool {

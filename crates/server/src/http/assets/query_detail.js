@@ -14,7 +14,7 @@ const REMEDIES = {
   "53100": "Free disk space on the named node.",
   "53200": "Raise --memory-limit-mib, or use COPY for large inputs.",
   "54000": "Filter or aggregate more, or raise the limit that the message names.",
-  "57P03": "Retry, or leave out the unreadable nodes: cutwise_node IN (SELECT node FROM cutwise.nodes WHERE is_readable)",
+  "57P03": "Retry when the named nodes are back, or follow the advice in the message.",
 };
 
 export function describeOutcome(query) {
