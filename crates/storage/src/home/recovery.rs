@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::loss::{LossCheck, LossDecision, check_lost_candidates};
+use super::unconfirmed::discard_unreplicated_entries;
 use super::witness::{check_for_unknown_handover, poll_witnesses};
 use crate::Position;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
@@ -40,7 +41,8 @@ pub(super) async fn reconcile_with_candidates(
             copy.update_state(|state| state.log.raise_watermark(handover.position));
             pull_from_any_copy(context, copy, &mut search, handover.position).await;
         }
-        let result = attempt_reconciliation(context, copy).await;
+        let mut reports = BTreeMap::new();
+        let result = attempt_reconciliation(context, copy, &mut reports).await;
         let unpolled_nodes = list_unpolled_candidates(context, copy);
         match result {
             // They may serve their copies until their leases expire.
@@ -51,6 +53,9 @@ pub(super) async fn reconcile_with_candidates(
             Ok(Ok(candidates)) => {
                 match check_copy(context, copy, &candidates, &mut loss_check).await {
                     Ok(LossDecision::Start { min_incarnation }) => {
+                        if min_incarnation == 0 {
+                            discard_unreplicated_entries(copy, &reports);
+                        }
                         return (candidates, min_incarnation);
                     }
                     Ok(LossDecision::Repeat) => {}
@@ -120,14 +125,14 @@ fn list_unpolled_candidates(context: &Context, copy: &LocalCopy) -> NodeSet {
 async fn attempt_reconciliation(
     context: &Context,
     copy: &LocalCopy,
+    reports: &mut BTreeMap<NodeId, CandidateReport>,
 ) -> Result<Result<Vec<NodeId>, NodeId>> {
-    let mut positions = BTreeMap::new();
     loop {
         let fragment = copy.read_state().fragment.clone();
         let candidates = context.list_known_candidates(copy.home, &fragment);
         let (reachable, unreachable): (Vec<NodeId>, Vec<NodeId>) = candidates
             .iter()
-            .filter(|candidate| !positions.contains_key(*candidate))
+            .filter(|candidate| !reports.contains_key(*candidate))
             .partition(|&&candidate| context.is_reachable(candidate));
         if reachable.is_empty() {
             return match unreachable.first() {
@@ -137,10 +142,11 @@ async fn attempt_reconciliation(
         }
         let polls = reachable.iter().map(|&candidate| poll_candidate(context, copy, candidate));
         let reported = try_join_all(polls).await?;
-        positions.extend(reachable.into_iter().zip(reported));
+        reports.extend(reachable.into_iter().zip(reported));
         // If the machines were seeded from different files, the home's own rows prevail.
         let is_seeded = fragment.position > Position::default();
-        if let Some((&source, &position)) = positions.iter().max_by_key(|(_, position)| **position)
+        let positions = reports.iter().map(|(&node, report)| (node, report.position));
+        if let Some((source, position)) = positions.max_by_key(|&(_, position)| position)
             && (position.incarnation > 0 || !is_seeded)
         {
             pull_entries(context, copy, source, position).await?;
@@ -169,7 +175,7 @@ async fn poll_candidate(
     context: &Context,
     copy: &LocalCopy,
     candidate: NodeId,
-) -> Result<Position> {
+) -> Result<CandidateReport> {
     let report: CandidateReport = context
         .call_peer(candidate, context.node, Request::CloseSession, Class::Write, CALL_TIMEOUT)
         .await?;
@@ -187,5 +193,5 @@ async fn poll_candidate(
     });
     // A pin of a sealed fragment fences only one candidate, so the home takes over the fences.
     copy.fences.update_value(|fences| fences.add_untracked_fences(report.remaining_lease));
-    Ok(report.position)
+    Ok(report)
 }

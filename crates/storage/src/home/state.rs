@@ -52,6 +52,8 @@ pub(crate) struct HomeState {
     pub damaged_candidates: NodeSet,
     /// The position of the last seal that this process lifted. No earlier process wrote beyond it.
     pub lifted_position: Option<Position>,
+    /// Whether this process found its node declared lost.
+    pub was_declared_lost: bool,
     /// When a candidate last reported that it is downloading row ids, or a segment of a pending entry.
     pub download_report_time: Option<Instant>,
     /// The home's neighbours in the last topology that a candidate is known to have.
@@ -164,6 +166,10 @@ impl CopyState {
 
     pub fn handle_load(&mut self) {
         self.get_home_mut().loaded_position = self.get_last_position();
+    }
+
+    pub fn handle_loss_declaration(&mut self) {
+        self.get_home_mut().was_declared_lost = true;
     }
 
     pub fn handle_lift(&mut self, position: Option<Position>) {

@@ -1,20 +1,23 @@
-//! The entries of a lost home that reached no replica before its fragment was sealed.
+//! The entries of an earlier process that reached no replica, and so were not acknowledged.
 //!
-//! They were not acknowledged, and DDL does not wait for a home that is declared lost. So they may
-//! take effect when the home returns only if they fit the schema that it finds.
+//! Their client may have repeated them on another home, so they are discarded where that is proven.
+//! Otherwise they take effect. DDL does not wait for a home that is declared lost, so those of such a
+//! home must fit the schema that it finds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_runtime::run_compute;
-use cutwise_types::{Position, Result, TableId, TableSchema};
+use cutwise_types::{NodeId, Position, Result, TableId, TableSchema};
 
 use super::state::HomePhase;
 use crate::Store;
 use crate::divergence::save_diverged_rows;
 use crate::fragment::Fragment;
 use crate::fragment::keys::check_added_key;
+use crate::local::LocalCopy;
 use crate::local::state::CopyState;
+use crate::protocol::CandidateReport;
 
 impl Store {
     /// Discards the entries after `sealed_position` that an earlier process left unconfirmed, unless
@@ -28,6 +31,7 @@ impl Store {
     ) -> Result<()> {
         let context = self.get_context();
         let copy = self.open_copy(context.node);
+        copy.update_state(CopyState::handle_loss_declaration);
         let Some(suffix) = LogSuffix::find(&copy.read_state(), sealed_position)? else {
             return Ok(());
         };
@@ -47,6 +51,34 @@ impl Store {
         let is_logged = copy.read_state().has_discarded_entries_in_log();
         if is_logged { copy.wait_for_sync().await } else { Ok(()) }
     }
+}
+
+/// `reports` are from candidates that have closed their sessions. One that is reconciled has every
+/// entry that it has confirmed, so no entry after the last of all candidates was acknowledged or read.
+pub(super) fn discard_unreplicated_entries(
+    copy: &LocalCopy,
+    reports: &BTreeMap<NodeId, CandidateReport>,
+) {
+    let Some(position) = reports.values().map(|report| report.position).max() else { return };
+    // A record of a later entry would make the next start take this disk for an old one.
+    let is_conclusive = |report: &CandidateReport| {
+        report.is_reconciled && report.watermark.max(report.condition.home_position) <= position
+    };
+    copy.update_state(|state| {
+        let Ok(Some(LogSuffix { sealed, latest, .. })) = LogSuffix::find(state, position) else {
+            return;
+        };
+        if latest.position > position
+            && !state.get_home().was_declared_lost
+            && latest.position.incarnation == position.incarnation
+            && latest.candidates == sealed.candidates
+            && sealed.candidates.iter().all(|node| reports.get(node).is_some_and(is_conclusive))
+        {
+            let entry_count = latest.position.sequence - position.sequence;
+            tracing::info!(entry_count, "discarding unacknowledged writes that reached no replica");
+            state.discard_pending_entries(position);
+        }
+    });
 }
 
 /// In any other phase, a session may have read the pending entries or wait for them.

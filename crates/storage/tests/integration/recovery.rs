@@ -119,13 +119,34 @@ async fn entry_whose_sync_failed_is_written_again_after_a_restart() {
     // The image keeps the page cache, as `kill -9` does.
     let cached_image = cluster.get_disk(HOME).take_image();
     cluster.get_disk(HOME).set_sync_failure(false);
-    cluster.restart_with_image(HOME, cached_image).await;
+    // Beside a candidate that has stayed reconciled, the home would discard the entry.
+    cluster.crash_node(HOME).await;
+    cluster.restart_with_image(FIRST, cluster.get_disk(FIRST).take_image()).await;
+    cluster.get_disk(HOME).restore_image(cached_image);
+    cluster.start_node(HOME).await;
     cluster.insert_keys(1..2).await.unwrap();
 
     cluster.crash_node(HOME).await;
     cluster.restart_with_image(FIRST, DiskImage::default()).await;
     cluster.start_node(HOME).await;
     cluster.assert_keys(HOME, 0..2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_reached_no_candidate_is_discarded_at_a_restart() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.insert_keys(0..1).await.unwrap();
+    cluster.get_disk(HOME).set_sync_failure(true);
+    assert_state(cluster.insert_keys(1..2).await, SqlState::OUTCOME_UNKNOWN);
+    let cached_image = cluster.get_disk(HOME).take_image();
+    cluster.get_disk(HOME).set_sync_failure(false);
+    cluster.restart_with_image(HOME, cached_image).await;
+    cluster.insert_keys(2..3).await.unwrap();
+
+    cluster.crash_node(HOME).await;
+    cluster.restart_with_image(FIRST, DiskImage::default()).await;
+    cluster.start_node(HOME).await;
+    cluster.assert_keys(HOME, [0, 2]).await;
 }
 
 fn find_segment_name(disk: &dyn Disk) -> String {
