@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::confirmation::Confirmation;
 use crate::consensus::{
     ConsensusClient, MinTerms, ReplicaConfirmation, poll_voter_logs, run_consensus,
 };
@@ -54,6 +55,7 @@ pub struct Catalog {
     history: Arc<History>,
     client: Arc<ConsensusClient>,
     interruptions: Arc<InterruptionMonitor>,
+    pub(crate) confirmation: Arc<Confirmation>,
     is_synchronized: watch::Receiver<bool>,
     stored_version: watch::Receiver<u64>,
 }
@@ -120,6 +122,7 @@ impl Catalog {
             history: history.clone(),
             client,
             interruptions,
+            confirmation: Arc::default(),
             is_synchronized,
             stored_version,
         };
@@ -151,6 +154,7 @@ impl Catalog {
         };
         spawn_task(&shutdown, consensus);
         spawn_task(&shutdown, catalog.clone().extend_voters());
+        spawn_task(&shutdown, catalog.confirmation.clone().renew_periodically(catalog.clone()));
         Ok(catalog)
     }
 

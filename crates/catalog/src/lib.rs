@@ -7,6 +7,7 @@
 mod access;
 mod catalog;
 mod change;
+mod confirmation;
 mod consensus;
 mod dropped_tables;
 mod file;

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use cutwise_catalog::Role;
 use cutwise_disk::write_private_file;
+pub use cutwise_engine::OPERATOR_ROLE;
 use cutwise_engine::create_verifier;
 use cutwise_topology::Topology;
 use cutwise_transport::credentials::{create_cluster_credentials, get_node_directory};
@@ -14,7 +15,6 @@ use rayon::prelude::*;
 
 use crate::files::read_text_file;
 
-pub const OPERATOR_ROLE: &str = "operator";
 pub const PASSWORD_FILE: &str = "operator.password";
 /// The password verifiers of the initial roles. Each node has a copy.
 const ROLES_FILE: &str = "roles.json";

@@ -7,9 +7,23 @@ use cutwise_sql::{AccessStatement, Privilege, RoleChange, Statement};
 use cutwise_types::{Error, Result, SqlState};
 
 use crate::activity::REDACTED_TEXT;
-use crate::settings::{MAX_QUERY_TIME, Settings};
+use crate::settings::{
+    MAX_CATALOG_AGE, MAX_QUERY_TIME, OFFLINE_MODIFICATION, ROLE_ONLY_NAMES, Settings,
+};
 use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
 use crate::{Node, Session};
+
+/// The first administrator. It repairs the cluster during outages, so by default no partition limits it.
+pub const OPERATOR_ROLE: &str = "operator";
+const OPERATOR_SETTINGS: [(&str, &str); 2] = [(MAX_CATALOG_AGE, "0"), (OFFLINE_MODIFICATION, "on")];
+
+pub fn check_session_setting(name: &str) -> Result<()> {
+    if !ROLE_ONLY_NAMES.iter().any(|other| other.eq_ignore_ascii_case(name)) {
+        return Ok(());
+    }
+    let message = format!("permission denied: only ALTER ROLE ... SET can change {name}");
+    Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+}
 
 impl Session {
     pub(crate) fn is_administrator(&self) -> bool {
@@ -98,7 +112,9 @@ fn find_unreadable_table<'a>(
 
 pub fn build_role_settings(catalog: &CatalogSnapshot, role: &str) -> Settings {
     let mut settings = Settings::default();
-    for (name, value) in catalog.list_role_settings(role) {
+    let defaults = OPERATOR_SETTINGS.into_iter().filter(|_| role == OPERATOR_ROLE);
+    let stored = catalog.list_role_settings(role).map(|(name, value)| (&**name, &**value));
+    for (name, value) in defaults.chain(stored) {
         // A setting that another version stored must not prevent logins.
         if let Err(error) = settings.set_value(name, value) {
             tracing::warn!(role, %error, "ignoring a setting of a role");

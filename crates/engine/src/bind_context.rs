@@ -23,7 +23,8 @@ use crate::cursors::create_missing_cursor_error;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::prepared::PreparedStatements;
 use crate::readable_nodes::NodeSelection;
-use crate::settings::{SCOPE, Settings};
+use crate::routing::find_home_node;
+use crate::settings::{HOME, SCOPE, Settings};
 use crate::system_tables::{
     CATALOG_FUNCTIONS, build_internal_call, call_trace_function, find_trace_function, list_objects,
     read_system_table,
@@ -222,6 +223,10 @@ impl BindContext for SessionContext {
 
     fn get_current_user(&self) -> &str {
         &self.user
+    }
+
+    fn find_fixed_home(&self) -> Result<Option<NodeId>> {
+        find_home_node(&self.catalog, self.settings.get_value(HOME)?)
     }
 
     fn is_local_scope(&self) -> bool {

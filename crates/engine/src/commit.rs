@@ -63,6 +63,7 @@ impl Session {
     }
 
     async fn commit_writes(&mut self, progress: &mut Progress) -> Result<()> {
+        self.confirm_commit_access().await?;
         if !self.transaction.writes.ddl.changes.is_empty() {
             return Box::pin(self.commit_schema_changes(progress)).await;
         }
@@ -70,6 +71,7 @@ impl Session {
             return Ok(());
         }
         let staged_writes = self.stage_writes().await?;
+        self.announce_inserts();
         self.append_writes(staged_writes, None, progress).await
     }
 

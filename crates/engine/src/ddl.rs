@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot, View};
 use cutwise_runtime::run_compute;
-use cutwise_sql::Statement;
+use cutwise_sql::{AccessStatement, RoleChange, Statement};
 use cutwise_types::{Error, Result, TableId};
 
 use crate::foreign_keys::build_key_removals;
 use crate::retention::may_lack_unit;
 use crate::roles::{build_access_changes, describe_kept_privilege};
+use crate::routing::find_home_node;
+use crate::settings::HOME;
 use crate::write_set::TableWrites;
 use crate::{Session, StatementResult};
 
@@ -23,6 +25,14 @@ impl Session {
         &mut self,
         mut statement: Statement,
     ) -> Result<StatementResult> {
+        if let Statement::Access(AccessStatement::AlterRole {
+            change: RoleChange::Set { name, value },
+            ..
+        }) = &statement
+            && name == HOME
+        {
+            find_home_node(&self.bound_catalog, value)?;
+        }
         if self.get_routed_home().is_some() {
             return Err(Error::unsupported("DDL in a transaction that writes to another node"));
         }

@@ -7,7 +7,7 @@ use cutwise_algebra::Plan;
 use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_operators::{LocalContext, stream_local};
 use cutwise_runtime::run_compute;
-use cutwise_sql::{CopyIn, Insert, Modification, OnConflict, Returning};
+use cutwise_sql::{CopyIn, Insert, InsertHome, Modification, OnConflict, Returning};
 use cutwise_types::{Batch, Column, Error, Result, SqlState, TableSchema};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
@@ -27,8 +27,10 @@ const MAX_ROUTED_ROW_COUNT: usize = 4096;
 
 impl Session {
     pub(crate) async fn execute_insert(&mut self, insert: Insert) -> Result<StatementResult> {
-        let Insert { table, source, has_home_column, on_conflict, returning } = insert;
-        if !has_home_column
+        let Insert { table, source, home: target, on_conflict, returning } = insert;
+        let earlier_rows = self.find_earlier_rows(&table, target).await;
+        if target == InsertHome::Connected
+            && earlier_rows.is_empty()
             && on_conflict.is_none()
             && returning.is_none()
             && let Some(batches) = self.stream_source(&source).await?
@@ -38,10 +40,15 @@ impl Session {
             return Ok(StatementResult::from_tag(format!("INSERT 0 {row_count}")));
         }
         let mut rows = self.evaluate_source(source).await?;
-        let home = match rows.columns.pop_if(|_| has_home_column) {
-            Some(names) => self.find_row_home(&table, &names).await?,
-            None => Some(self.node.get_id()),
+        let home = match target {
+            InsertHome::Connected => Some(self.node.get_id()),
+            InsertHome::Fixed(home) => Some(home),
+            InsertHome::Column => {
+                let names = rows.columns.pop().expect("the source has the column of homes");
+                self.find_row_home(&table, &names).await?
+            }
         };
+        rows = self.remove_repeated_rows(&earlier_rows, rows, on_conflict.is_some()).await?;
         let is_bulk =
             on_conflict.is_none() && returning.is_none() && rows.row_count > MAX_ROUTED_ROW_COUNT;
         match home {
@@ -138,8 +145,11 @@ impl Session {
         let buffering = async {
             let home = match copy.find_home_field() {
                 Some(index) => self.find_row_home(&copy.table, &batch.columns[index]).await?,
+                None if let InsertHome::Fixed(home) = copy.home => Some(home),
                 None => Some(self.node.get_id()),
             };
+            let earlier_rows = self.find_earlier_rows(&copy.table, copy.home).await;
+            let rows = self.remove_repeated_rows(&earlier_rows, rows, false).await?;
             match home {
                 Some(home) if self.select_home(&copy.table, home)? => {
                     self.forward_rows(home, copy.table.id, &rows, false).await

@@ -29,7 +29,7 @@ impl Session {
         let catalog = self.node.catalog.get_snapshot();
         let kept_tables = catalog.list_dropped_tables(transaction_id);
         self.notices.extend(kept_tables.iter().map(|table| describe_kept_table(&catalog, table)));
-        self.warn_of_uninformed_nodes(&catalog, &informed_nodes);
+        self.handle_uninformed_nodes(&catalog, &informed_nodes).await;
         Ok(())
     }
 }

@@ -68,6 +68,7 @@ impl Node {
     /// Opens a session for a client that knows the password of `verifier`. The session is locked out
     /// if `user` has another one by now.
     pub fn open_authenticated_session(&self, user: &str, verifier: ScramVerifier) -> Session {
+        self.prepare_read_lease(user);
         let mut session = self.open_session(user);
         session.login = Some(Login::new(user, verifier));
         session

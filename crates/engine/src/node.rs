@@ -32,6 +32,7 @@ use crate::membership::{
 };
 use crate::model_sections::maintain_model_sections;
 use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
+use crate::repeated_inserts::{RecentWriters, record_recent_writers};
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::{SteadyTime, expire_rows_periodically};
 use crate::routing::serve_routed_writes;
@@ -127,6 +128,7 @@ pub struct Node {
     pub(crate) committing_transactions: CommittingTransactions,
     pub(crate) sessions: Arc<SessionRegistry>,
     pub(crate) steady_time: SteadyTime,
+    pub(crate) recent_writers: Arc<RecentWriters>,
     pub(crate) join_state: Arc<JoinState>,
     /// Whether a majority of the voters has confirmed the catalog since this process started.
     pub(crate) has_refreshed_catalog: Arc<AtomicBool>,
@@ -224,6 +226,7 @@ impl Node {
             table_locks: Arc::default(),
             steady_time: SteadyTime::default(),
             join_state: Arc::default(),
+            recent_writers: Arc::default(),
             committing_transactions: Arc::default(),
             has_refreshed_catalog: Arc::default(),
         };
@@ -236,6 +239,7 @@ impl Node {
         node.spawn_task(serve_membership_requests(node.clone()));
         node.spawn_task(serve_activity_requests(node.clone()));
         node.spawn_task(serve_routed_writes(node.clone()));
+        node.spawn_task(record_recent_writers(node.clone()));
         node.spawn_task(cancel_abandoned_removals(node.clone()));
         node.spawn_task(refresh_initial_catalog(node.clone()));
         node.spawn_task(release_dropped_names(node.clone()));

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::activity::{ActivityFilter, SessionEntry};
-use crate::authorization::build_role_settings;
+use crate::authorization::{build_role_settings, check_session_setting};
 use crate::cluster_change::ClusterChangeProgress;
 use crate::command::{Command, parse_request};
 use crate::commit::convert_damage_error;
@@ -427,6 +427,7 @@ impl Session {
         is_retry: bool,
     ) -> Result<Outcome> {
         self.check_login()?;
+        self.confirm_statement_access(&statement).await?;
         self.transaction.has_snapshot |= statement.takes_snapshot();
         Ok(Outcome::Complete(match statement {
             Statement::Query(query) => {
@@ -639,6 +640,7 @@ impl Session {
     /// Sets the values that `RESET` restores.
     pub fn apply_startup_settings(&mut self, settings: &[(String, String)]) -> Result<()> {
         for (name, value) in settings {
+            check_session_setting(name)?;
             self.initial_settings.set_value(name, value)?;
         }
         self.committed_settings = self.initial_settings.clone();

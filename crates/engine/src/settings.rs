@@ -12,6 +12,11 @@ pub const SCOPE: &str = "cutwise.scope";
 pub const UNAVAILABLE_TIMEOUT: &str = "cutwise.unavailable_timeout";
 pub const MAX_QUERY_TIME: &str = "cutwise.max_query_time";
 pub const SEND_TIMEOUT: &str = "cutwise.send_timeout";
+pub const HOME: &str = "cutwise.home";
+pub const MAX_CATALOG_AGE: &str = "cutwise.max_catalog_age";
+pub const OFFLINE_MODIFICATION: &str = "cutwise.offline_modification";
+/// Only `ALTER ROLE` sets these, because they restrict a session that may have been revoked.
+pub const ROLE_ONLY_NAMES: [&str; 2] = [MAX_CATALOG_AGE, OFFLINE_MODIFICATION];
 pub const CONTENT_CACHE: &str = "cutwise.content_cache";
 pub const FORCE_REPLANNING: &str = "cutwise.force_replanning";
 pub const FORCE_STREAMING: &str = "cutwise.force_streaming";
@@ -80,6 +85,9 @@ const DEFINITIONS: &[Definition] = &[
     define(UNAVAILABLE_TIMEOUT, "10s", Domain::Duration, "How long a statement waits for an unreachable fragment."),
     define(MAX_QUERY_TIME, "1min", Domain::Duration, "The longest predicted time of an admitted query; 0 is no limit."),
     define(SEND_TIMEOUT, "1min", Domain::Duration, "How long a client may read none of its result; 0 is no limit."),
+    define(HOME, "", Domain::Text, "The node that stores inserted rows without a cutwise_node; empty is the connected node."),
+    define(MAX_CATALOG_AGE, "20s", Domain::Duration, "How long a role may read on a node that cannot confirm its roles; 0 is no limit."),
+    define(OFFLINE_MODIFICATION, "off", Domain::Boolean, "Whether a role may change and delete rows on a node that cannot confirm its roles."),
     #[cfg(feature = "testing")]
     define(PERTURBATION_SEED, "", Domain::OptionalInteger, "Makes the planner choose random strategies, for tests."),
     define(CONTENT_CACHE, "on", Domain::Choice(&["on", "off", "all"]), "Whether unchanged messages and stage outputs are reused. It never changes an answer."),

@@ -46,7 +46,7 @@ struct Machine {
 
 impl TestCluster {
     /// The administrator of [`Self::open_session`]. It has no password.
-    pub const USER: &str = "operator";
+    pub const USER: &str = crate::OPERATOR_ROLE;
 
     /// Starts every node of `topology` with the tables of `schema_sql`, and waits until all are
     /// ready.

@@ -2,7 +2,7 @@
 //!
 //! A transaction buffers all of its changes, so rolling back only discards memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cutwise_query::RowSummary;
@@ -62,6 +62,8 @@ pub struct Transaction {
     pub expected_definition: Option<Arc<TableSchema>>,
     /// Whether `ON CONFLICT` relied on the absence of keys that another writer may insert.
     pub has_upsert: bool,
+    /// The keyed tables whose inserted rows a client could repeat on another home.
+    pub repeatable_tables: BTreeSet<TableId>,
     pub settings: SettingChanges,
     pub savepoints: Vec<Savepoint>,
     /// The savepoint of the latest `ROLLBACK TO`, until the client protocol has closed its portals.
@@ -313,6 +315,9 @@ impl Session {
         value: Option<&str>,
         is_local: bool,
     ) -> Result<StatementResult> {
+        if value.is_some() {
+            crate::authorization::check_session_setting(name)?;
+        }
         let value = value.unwrap_or(self.initial_settings.get_value(name)?);
         let mut changed = Settings::default();
         changed.set_value(name, value)?;

@@ -5,9 +5,13 @@ use cutwise_query::format_node_names;
 use cutwise_types::NodeSet;
 
 use crate::Session;
+use crate::role_leases::wait_for_lease_expiry;
+
+const ACCESS: &str = "roles and privileges";
 
 impl Session {
-    pub(crate) fn warn_of_uninformed_nodes(
+    /// Also waits until those nodes cannot let a revoked role change rows.
+    pub(crate) async fn handle_uninformed_nodes(
         &mut self,
         catalog: &CatalogSnapshot,
         informed_nodes: &NodeSet,
@@ -26,6 +30,9 @@ impl Session {
                 format_node_names(&catalog.topology, &nodes),
                 subjects.join(", ")
             ));
+            if subjects.contains(&ACCESS) {
+                wait_for_lease_expiry().await;
+            }
         }
     }
 }
@@ -33,7 +40,6 @@ impl Session {
 /// Returns what a node with the catalog `base` would still use or allow, in spite of `change`.
 fn describe_outdated_state(change: &CatalogChange, base: &CatalogSnapshot) -> Option<&'static str> {
     use {AccessChange::*, CatalogChange::*};
-    const ACCESS: &str = "roles and privileges";
     match change {
         AlterRole { name, .. }
         | DropRole { name, .. }

@@ -343,7 +343,7 @@ fn read_live_rows(snapshot: &TableSnapshot, columns: &[usize]) -> Result<Batch> 
     Ok(Batch::concatenate(columns.len(), &batches.collect::<Result<Vec<_>>>()?))
 }
 
-fn read_row(snapshot: &TableSnapshot, row_id: u64, columns: &[usize]) -> Result<Vec<Value>> {
+pub fn read_row(snapshot: &TableSnapshot, row_id: u64, columns: &[usize]) -> Result<Vec<Value>> {
     let part = &snapshot.parts[snapshot.parts.partition_point(|part| part.next_row_id() <= row_id)];
     let offset = part.find_row(row_id);
     Ok(part.read(columns, offset..offset + 1)?.get_row(0))

@@ -59,6 +59,11 @@ pub trait BindContext {
 
     fn get_current_node(&self) -> NodeId;
 
+    /// The node that `cutwise.home` names, which stores the inserted rows that name none.
+    fn find_fixed_home(&self) -> Result<Option<NodeId>> {
+        Ok(None)
+    }
+
     fn get_current_user(&self) -> &str;
 
     /// Whether `cutwise.scope` is `local`.

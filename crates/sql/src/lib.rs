@@ -30,8 +30,8 @@ pub use parser::{
     parse_catalog_functions, summarize_invalid_text, truncate_name,
 };
 pub use statement::{
-    CopyFormat, CopyIn, CopyOptions, FetchDirection, Insert, IsolationLevel, Modification,
-    OnConflict, OutputColumn, Query, Returning, Signal, Statement, TransactionModes,
+    CopyFormat, CopyIn, CopyOptions, FetchDirection, Insert, InsertHome, IsolationLevel,
+    Modification, OnConflict, OutputColumn, Query, Returning, Signal, Statement, TransactionModes,
 };
 
 /// The name of a cluster's only database.

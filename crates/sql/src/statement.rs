@@ -173,16 +173,25 @@ pub struct OutputColumn {
     pub data_type: DataType,
 }
 
+/// The node that stores inserted rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InsertHome {
+    /// The current node, which has a fragment of the table.
+    Connected,
+    /// A node that has a fragment of the table, whichever node the client is connected to.
+    Fixed(NodeId),
+    /// The input has one more column, with the name of each row's home.
+    Column,
+}
+
 /// The executor enforces `NOT NULL` and the primary key.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Insert {
-    /// Has a fragment on the current node, unless `has_home_column`.
     pub table: Arc<TableSchema>,
     /// Outputs every column of `table`, in order and with its declared type. A constant `VALUES`
     /// list is a `Plan::Values`.
     pub source: Plan,
-    /// Whether `source` has one more column, with the name of each row's home.
-    pub has_home_column: bool,
+    pub home: InsertHome,
     pub on_conflict: Option<OnConflict>,
     pub returning: Option<Returning>,
 }
@@ -221,12 +230,12 @@ pub struct Modification {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct CopyIn {
-    /// Has a fragment on the current node, unless the input names each row's home.
     pub table: Arc<TableSchema>,
     /// The table's column index for each input field. `cutwise_node` follows the stored columns.
     pub column_indexes: Vec<usize>,
     /// A value for each column of `table`, for the columns that the input leaves out.
     pub default_row: Vec<Value>,
+    pub home: InsertHome,
     pub options: CopyOptions,
 }
 

@@ -25,6 +25,7 @@ impl Service {
     pub const ROUTED_WRITES: Self = Self(9);
     pub const ERASURE: Self = Self(10);
     pub const TRACE: Self = Self(11);
+    pub const RECENT_WRITERS: Self = Self(12);
 }
 
 /// A query flow from this number on is scheduled as if it had already sent 2 MiB. Unlike a message of

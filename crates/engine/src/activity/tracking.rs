@@ -23,6 +23,10 @@ impl Session {
         self.entry.state.lock().client_address = Some(address);
     }
 
+    pub(crate) fn get_client_address(&self) -> Option<IpAddr> {
+        self.entry.state.lock().client_address
+    }
+
     pub(crate) fn record_statement_start(&mut self, text: Arc<str>) {
         let timestamp = (self.node.config.wall_clock)();
         self.statement_text = text.clone();

@@ -1,13 +1,25 @@
 //! Finds the home that a statement writes to. A transaction has only one.
 
+use cutwise_catalog::CatalogSnapshot;
 use cutwise_query::format_node_names;
 use cutwise_sql::HOME_COLUMN_NAME;
 use cutwise_types::{Column, Error, NodeId, Result, SqlState, TableSchema};
 
 use crate::Session;
 use crate::binding::CATALOG_REFRESH_TIMEOUT;
-use crate::settings::SCOPE;
+use crate::settings::{HOME, SCOPE};
 use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
+
+/// `name` is a value of `cutwise.home`.
+pub fn find_home_node(catalog: &CatalogSnapshot, name: &str) -> Result<Option<NodeId>> {
+    match catalog.topology.find_node(name) {
+        None if !name.is_empty() => {
+            let message = format!("{HOME} names node \"{name}\", which does not exist");
+            Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
+        }
+        home => Ok(home),
+    }
+}
 
 impl Session {
     /// Returns the node that all `names` have, or `None` if there are no rows.

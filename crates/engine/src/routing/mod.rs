@@ -11,5 +11,6 @@ mod remote_session;
 mod service;
 
 pub use self::forwarding::{RoutedTransaction, check_reply_size, encode_rows};
+pub use self::home_selection::find_home_node;
 pub use self::protocol::{Binding, Operation};
 pub use self::service::serve_routed_writes;

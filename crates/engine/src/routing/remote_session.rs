@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_sql::{Insert, Modification, Query, Statement};
+use cutwise_sql::{Insert, InsertHome, Modification, Query, Statement};
 use cutwise_types::{Column, Error, Result, TableId, Value};
 
 use super::forwarding::{decode_rows, encode_rows};
@@ -80,7 +80,7 @@ impl Session {
                 Statement::Insert(Insert {
                     table,
                     source,
-                    has_home_column: false,
+                    home: InsertHome::Fixed(self.node.get_id()),
                     on_conflict,
                     returning,
                 })

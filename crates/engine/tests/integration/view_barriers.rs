@@ -199,7 +199,8 @@ async fn check_pruning_with_setup(additional_setup: &str, script: &str) {
     let setup = "INSERT INTO readings VALUES (1); INSERT INTO meters VALUES (1);
         CREATE VIEW base AS SELECT r.cutwise_node AS node FROM readings r JOIN meters USING (meter);
         CREATE VIEW first_site AS SELECT * FROM base WHERE substr(node, 2)::int < 1;
-        CREATE ROLE clerk NOACCESS PASSWORD 'first'; GRANT SELECT ON first_site TO clerk";
+        CREATE ROLE clerk NOACCESS PASSWORD 'first'; GRANT SELECT ON first_site TO clerk;
+        ALTER ROLE clerk SET cutwise.max_catalog_age = 0";
     cluster.run_sql(NodeId(0), &format!("{setup}; {additional_setup}")).await.unwrap();
     [2, 3].into_iter().for_each(|index| cluster.crash_node(NodeId(index)));
     crate::harness::check_script(&cluster, script).await;

@@ -143,18 +143,6 @@ async fn grouping_by_a_key_that_two_fragments_hold_never_splits_the_group() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "2: SELECT count(*) FROM counters => [1]")]
-async fn known_bug_insert_that_is_repeated_on_another_home_is_stored_twice() {
-    check_on_new_cluster(
-        "0: INSERT INTO counters VALUES (1) => INSERT 0 1
-         1: INSERT INTO counters (id, cutwise_node) VALUES (1, 's000') ON CONFLICT DO NOTHING => INSERT 0 0
-         1: INSERT INTO counters VALUES (1) ON CONFLICT DO NOTHING => INSERT 0 1
-         2: SELECT count(*) FROM counters => [1]",
-    )
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn copy_evaluates_only_the_defaults_of_omitted_columns() {
     let cluster = start_cluster().await;
     let mut session = cluster.open_session(NodeId(0));

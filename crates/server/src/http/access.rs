@@ -43,10 +43,18 @@ pub async fn authenticate_request(
         // After a restart from an old disk, the catalog may have a password that was changed since.
         node.catalog.wait_until_synchronized().await;
         node.catalog.refresh_after_interruption().await;
+        let confirmation = match MONITORING_PATHS.contains(&&*request.path) {
+            true => Ok(()),
+            false => node.confirm_read_access(&user).await,
+        };
         let verifier = node.get_verifier(&user);
         let is_valid = run_blocking(move || verify_password(&verifier, &password)).await;
         match limiter.check_login(peer.address, &user, is_valid) {
-            Ok(()) => return Ok(Some(user)),
+            Ok(()) => {
+                return confirmation.map(|()| Some(user)).map_err(|error| {
+                    Response::from_status(StatusCode::SERVICE_UNAVAILABLE, &error.message)
+                });
+            }
             Err(LoginFailure { error, delay }) if error.state == SqlState::INVALID_PASSWORD => {
                 tokio::time::sleep(delay.min(MAX_FAILURE_DELAY)).await;
             }

@@ -18,7 +18,7 @@ use crate::parser::{
     Copy, CopySource, fold_identifier, match_plain_values, parse_expression, parse_query,
     quote_identifier, truncate_name,
 };
-use crate::{CopyIn, Insert, OnConflict, Privilege, Statement};
+use crate::{CopyIn, Insert, InsertHome, OnConflict, Privilege, Statement};
 
 fn is_default_keyword(syntax: &ast::Expr) -> bool {
     matches!(syntax, ast::Expr::Identifier(name)
@@ -55,7 +55,7 @@ impl Binder<'_> {
             insert.columns.iter().map(get_target_column_name).try_collect()?;
         names.retain(|name| name != crate::parser::OMITTED_COLUMNS);
         let has_home_column = names.iter().any(|name| name == HOME_COLUMN_NAME);
-        let table = self.find_target_table(name, has_home_column)?;
+        let (table, home) = self.find_target_table(name, has_home_column)?;
         let alias = insert
             .table_alias
             .as_ref()
@@ -74,14 +74,15 @@ impl Binder<'_> {
         };
         let returning =
             self.bind_returning(&table, &alias, insert.returning.as_deref(), &mut Vec::new())?;
-        if matches!(on_conflict, Some(OnConflict::DoUpdate { .. })) && !has_home_column {
+        if matches!(on_conflict, Some(OnConflict::DoUpdate { .. })) && home == InsertHome::Connected
+        {
             self.check_upsert_confinement(&table)?;
         }
         if on_conflict.is_some() || insert.returning.is_some() {
             source = self.factory.sort_result(source);
         }
         let source = self.finish_plan(source)?;
-        Ok(Insert { table, source, has_home_column, on_conflict, returning })
+        Ok(Insert { table, source, home, on_conflict, returning })
     }
 
     /// A key is unique only within a fragment, so the row to update could be on another home.
@@ -98,22 +99,24 @@ impl Binder<'_> {
         &mut self,
         name: &ast::ObjectName,
         has_home_column: bool,
-    ) -> Result<Arc<TableSchema>> {
+    ) -> Result<(Arc<TableSchema>, InsertHome)> {
         let table = self.find_table(name)?;
         self.check_table_privilege(&table, Privilege::Insert)?;
-        let current_node = self.context.get_current_node();
-        let Some(homes) = table
-            .pinned_nodes
-            .as_ref()
-            .filter(|homes| !has_home_column && !homes.contains(current_node))
-        else {
-            return Ok(table);
+        if has_home_column {
+            return Ok((table, InsertHome::Column));
+        }
+        let is_temporary = self.context.get_temporary_table(&table.name) == Some(table.clone());
+        let fixed_home = if is_temporary { None } else { self.context.find_fixed_home()? };
+        let node = fixed_home.unwrap_or(self.context.get_current_node());
+        let Some(homes) = table.pinned_nodes.as_ref().filter(|homes| !homes.contains(node)) else {
+            return Ok((table, fixed_home.map_or(InsertHome::Connected, InsertHome::Fixed)));
         };
+        let remedy = if fixed_home.is_some() { "set cutwise.home to" } else { "connect to" };
         let message = format!(
-            "table \"{}\" has no fragment on node {}; connect to one of its home nodes: {}, or \
+            "table \"{}\" has no fragment on node {}; {remedy} one of its home nodes: {}, or \
              name one in the column cutwise_node",
             table.name,
-            self.context.get_node_name(current_node),
+            self.context.get_node_name(node),
             self.format_node_names(homes)
         );
         Err(Error::new(SqlState::UNSUPPORTED, message))
@@ -282,7 +285,7 @@ impl Binder<'_> {
             (CopySource::Table { name, columns }, true) => {
                 let names = columns.iter().map(fold_identifier).collect_vec();
                 let has_home_column = names.iter().any(|name| name == HOME_COLUMN_NAME);
-                let table = self.find_target_table(name, has_home_column)?;
+                let (table, home) = self.find_target_table(name, has_home_column)?;
                 let column_indexes = match has_home_column {
                     true => list_target_columns(&add_home_column(&table), &names)?,
                     false => list_target_columns(&table, &names)?,
@@ -297,6 +300,7 @@ impl Binder<'_> {
                     table,
                     column_indexes,
                     default_row,
+                    home,
                     options,
                 }));
             }
