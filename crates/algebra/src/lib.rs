@@ -22,7 +22,7 @@ pub use distribution::{FrequentValues, Histogram, convert_to_float};
 pub use exchange::{
     Combine, DistributedPlan, Exchange, ExchangeKind, KeySource, Lookup, RouteIndex, SizeLimit,
 };
-pub use marginals::{FactorChanges, FactorSource, InferenceArguments, Marginals};
+pub use marginals::{FactorChanges, FactorFilter, FactorSource, InferenceArguments, Marginals};
 pub use plan::{
     Aggregate, Join, JoinKey, JoinKind, Plan, Recursive, RelationId, Scan, ScanColumn, SortKey,
 };

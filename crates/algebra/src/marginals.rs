@@ -40,6 +40,32 @@ pub struct FactorChanges {
     /// Runs on each home by itself. For each row that differs, it outputs the model columns, the row
     /// id, and whether the view has the row.
     pub plan: Plan,
+    /// Each valid row that differs satisfies this.
+    pub filter: FactorFilter,
+}
+
+/// A condition on the `factor_id` and the `variables` of a row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FactorFilter {
+    HasId(i64),
+    HasVariable(String),
+    /// True if it is empty.
+    All(Vec<Self>),
+    Any(Vec<Self>),
+}
+
+impl FactorFilter {
+    pub const TRUE: Self = Self::All(Vec::new());
+
+    pub fn matches_factor(&self, factor_id: i64, names: &[&str]) -> bool {
+        let matches = |filter: &Self| filter.matches_factor(factor_id, names);
+        match self {
+            Self::HasId(id) => *id == factor_id,
+            Self::HasVariable(name) => names.contains(&name.as_str()),
+            Self::All(filters) => filters.iter().all(matches),
+            Self::Any(filters) => filters.iter().any(matches),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,10 +7,10 @@ use cutwise_algebra::{
     FactorChanges, FactorSource, InferenceArguments, Marginals, Scan, ScanColumn,
 };
 use cutwise_collective::Communicator;
-use cutwise_inference::{InferenceQuery, RankInput, StoredModel, compute_marginals};
+use cutwise_inference::{InferenceQuery, ModelFragment, RankInput, StoredModel, compute_marginals};
 use cutwise_job::JobResult;
 use cutwise_metadata::IndexDefinition;
-use cutwise_operators::execute_local;
+use cutwise_operators::{LocalContext, Relation, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, TableSnapshot};
 use cutwise_topology::Tree;
@@ -50,8 +50,7 @@ impl Interpreter<'_> {
                         pinned.ok_or_else(|| Error::internal("the factor table is not pinned"))?,
                     );
                     if let Some(changes) = changes {
-                        let (plan, context) = (changes.plan.clone(), rank.local.clone());
-                        let rows = run_compute(move || execute_local(&plan, &context)).await?;
+                        let rows = self.find_changed_rows(model, changes, &snapshot).await?;
                         let (batch, column_indexes) = (rows.batch.clone(), model.column_indexes);
                         snapshot = run_compute(move || {
                             Ok(apply_changes(snapshot, &batch, column_indexes))
@@ -92,6 +91,26 @@ impl Interpreter<'_> {
             cache,
         };
         Ok(compute_marginals(communicator, control_tree, input).await?)
+    }
+
+    /// Runs the plan of `changes` on the rows that its filter may select.
+    async fn find_changed_rows(
+        &self,
+        &StoredModel { table, column_indexes, .. }: &StoredModel,
+        changes: &FactorChanges,
+        snapshot: &TableSnapshot,
+    ) -> Result<Relation> {
+        let (home, cache) = (self.rank.id(), self.executor.inference_cache.clone());
+        let (changes, snapshot) = (changes.clone(), snapshot.clone());
+        let mut context = LocalContext::clone(&self.rank.local);
+        run_compute(move || {
+            let fragment = ModelFragment { home, table, column_indexes, snapshot: &snapshot };
+            if let Some(row_ids) = cache.sections.find_candidate_rows(fragment, &changes.filter) {
+                context.tables.insert(table, Arc::new(snapshot.select_row_ids(&row_ids)));
+            }
+            execute_local(&changes.plan, &context)
+        })
+        .await
     }
 }
 

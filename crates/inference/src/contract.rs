@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::allocation::{Allocation, GROWTH_FACTOR};
 use crate::packed::{MIN_PACKED_TERM_COUNT, SpareBuffer, contract_packed};
 use crate::plan::{MAX_TABLE_ENTRIES, create_width_error};
-use crate::table::{Axes, Axis, Table, advance_states, count_cells};
+use crate::table::{Axes, Axis, Table, count_cells};
 use crate::weight::Weight;
 
 const TERMS_PER_CANCELLATION_CHECK: usize = 1 << 16;
@@ -143,40 +143,66 @@ fn sum_fixed_products<W: Weight, O: AsRef<[usize]> + AsMut<[usize]> + Clone>(
     mut output: impl FnMut(W) -> Result<()>,
 ) -> Result<()> {
     let operands = &operands[..offsets.as_ref().len()];
-    // For each axis and operand, the wrapping change of the offset when that axis is incremented and
-    // all later axes return to zero.
-    let steps = &mut SmallVec::<[O; 8]>::from_elem(offsets.clone(), axes.len())[..];
-    for (index, (own_axes, _)) in operands.iter().enumerate() {
-        let mut last_offset = 0usize;
-        for (axis, steps) in axes.iter().zip(&mut *steps).rev() {
-            let position = own_axes.iter().position(|own_axis| own_axis == axis);
-            let stride = position.map_or(0, |position| count_cells(&own_axes[position + 1..]));
-            steps.as_mut()[index] = stride.wrapping_sub(last_offset);
-            last_offset += stride * (axis.state_count as usize).saturating_sub(1);
+    // The last summed axis is the inner loop.
+    let (outer_axes, inner_count) = match axes.split_last() {
+        Some((last, others)) if kept_count < axes.len() => (others, last.state_count),
+        _ => (axes, 1),
+    };
+    // For each axis and the inner loop, the stride of each operand.
+    let strides = &mut SmallVec::<[O; 8]>::from_elem(offsets.clone(), outer_axes.len() + 1)[..];
+    for (index, (own_axes, weights)) in operands.iter().enumerate() {
+        if weights.is_empty() {
+            return (0..count_cells(&axes[..kept_count])).try_for_each(|_| output(W::default()));
+        }
+        let mut stride = 1;
+        for axis in own_axes.iter().rev() {
+            let position = outer_axes.iter().position(|other| other.variable == axis.variable);
+            strides[position.unwrap_or(outer_axes.len())].as_mut()[index] = stride;
+            stride *= axis.state_count as usize;
         }
     }
-    if axes.iter().any(|axis| axis.state_count == 0) {
-        return (0..count_cells(&axes[..kept_count])).try_for_each(|_| output(W::default()));
-    }
-    let states = &mut SmallVec::<[u32; 16]>::from_elem(0, axes.len())[..];
+    let (inner_strides, strides) = strides.split_last().expect("the inner loop has strides");
+    let states = &mut SmallVec::<[u32; 16]>::from_elem(0, outer_axes.len())[..];
     let (mut sum, mut term_count) = (None::<W>, 0usize);
     loop {
-        let mut product = operands[0].1[offsets.as_ref()[0]].clone();
-        for ((_, weights), &offset) in operands.iter().zip(offsets.as_ref()).skip(1) {
-            product = product.multiply(&weights[offset]);
+        let multiply_operands = |state: usize| {
+            let get_weight = |index: usize| {
+                &operands[index].1[offsets.as_ref()[index] + state * inner_strides.as_ref()[index]]
+            };
+            (1..operands.len())
+                .fold(get_weight(0).clone(), |product, index| product.multiply(get_weight(index)))
+        };
+        let mut total = multiply_operands(0);
+        for state in 1..inner_count as usize {
+            total = total.add(&multiply_operands(state));
         }
-        let total = if let Some(sum) = sum.take() { sum.add(&product) } else { product };
-        let Some(axis_index) = advance_states(states, axes) else { return output(total) };
+        if let Some(sum) = sum.take() {
+            total = sum.add(&total);
+        }
+        let mut axis_index = outer_axes.len();
+        loop {
+            let Some(previous_index) = axis_index.checked_sub(1) else { return output(total) };
+            axis_index = previous_index;
+            let (state, pairs) = (
+                &mut states[axis_index],
+                offsets.as_mut().iter_mut().zip(strides[axis_index].as_ref()),
+            );
+            if *state + 1 < outer_axes[axis_index].state_count {
+                *state += 1;
+                pairs.for_each(|(offset, stride)| *offset += stride);
+                break;
+            }
+            let last_state = std::mem::take(state) as usize;
+            pairs.for_each(|(offset, stride)| *offset -= stride * last_state);
+        }
         if axis_index < kept_count {
             output(total)?;
         } else {
             sum = Some(total);
         }
-        for (offset, &step) in offsets.as_mut().iter_mut().zip(steps[axis_index].as_ref()) {
-            *offset = offset.wrapping_add(step);
-        }
-        term_count += 1;
-        if term_count.is_multiple_of(TERMS_PER_CANCELLATION_CHECK) {
+        term_count += inner_count as usize;
+        if term_count >= TERMS_PER_CANCELLATION_CHECK {
+            term_count = 0;
             check_cancellation()?;
         }
     }

@@ -2,18 +2,28 @@
 
 use std::hash::BuildHasher;
 
+use cutwise_runtime::{fill_huge_pages, reserve_huge_pages};
 use foldhash::quality::FixedState;
 
 /// The items whose data is prefetched together.
 pub const PREFETCH_BATCH_LENGTH: usize = 256;
 
-/// Loads the items at `indexes` into the CPU's cache. The loads are independent, so they overlap.
-pub fn prefetch_items<T: Copy>(items: &[T], indexes: &[u32]) {
-    for &index in indexes {
-        std::hint::black_box(
-            items.get((index as usize).min(items.len().saturating_sub(1))).copied(),
-        );
+/// Starts loading `items[index]` into the CPU's cache, if it exists.
+#[inline(always)]
+pub fn prefetch_item<T>(items: &[T], index: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch accesses no memory, so any address is valid.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(items.as_ptr().wrapping_add(index).cast());
     }
+    #[cfg(not(target_arch = "x86_64"))]
+    std::hint::black_box(items.get(index));
+}
+
+#[inline]
+pub fn prefetch_items<T>(items: &[T], indexes: &[u32]) {
+    indexes.iter().for_each(|&index| prefetch_item(items, index as usize));
 }
 
 /// Lists of indexes in one allocation.
@@ -50,12 +60,22 @@ impl IndexLists {
             [self.offsets[index as usize] as usize..self.offsets[index as usize + 1] as usize]
     }
 
-    /// Concatenates the lists at `indexes`, after prefetching them.
-    pub fn gather_lists(&self, indexes: &[u32]) -> Vec<u32> {
+    /// Replaces `output` with the lists at `indexes`, after prefetching them.
+    #[inline]
+    pub fn gather_lists(&self, indexes: &[u32], output: &mut Vec<u32>) {
+        prefetch_items(&self.offsets, indexes);
         for &index in indexes {
-            prefetch_items(&self.items, &[self.offsets[index as usize]]);
+            prefetch_item(&self.items, self.offsets[index as usize] as usize);
         }
-        indexes.iter().flat_map(|&index| self.get_list(index)).copied().collect()
+        output.clear();
+        for &index in indexes {
+            self.get_list(index).iter().for_each(|&item| output.push(item));
+        }
+    }
+
+    pub fn reserve_lists(&mut self, list_count: usize, item_count: usize) {
+        reserve_huge_pages(&mut self.offsets, list_count);
+        reserve_huge_pages(&mut self.items, item_count);
     }
 
     pub fn estimate_bytes(&self) -> usize {
@@ -64,11 +84,18 @@ impl IndexLists {
 
     /// Returns, for each item below `item_count`, the lists that have it.
     pub fn transpose(&self, item_count: usize) -> Self {
-        let mut offsets = vec![0; item_count + 1];
+        let mut offsets = fill_huge_pages(0, item_count + 1);
         self.items.iter().for_each(|&item| offsets[item as usize] += 1);
         (1..=item_count).for_each(|index| offsets[index] += offsets[index - 1]);
-        let mut items = vec![0; self.items.len()];
+        let mut items = fill_huge_pages(0, self.items.len());
         for list in (0..self.count_lists() as u32).rev() {
+            let start = self.offsets[list as usize] as usize;
+            for index in start..self.offsets[list as usize + 1] as usize {
+                let get_item =
+                    |distance: usize| self.items[index.saturating_sub(distance)] as usize;
+                prefetch_item(&offsets, get_item(PREFETCH_BATCH_LENGTH / 2));
+                prefetch_item(&items, offsets[get_item(PREFETCH_BATCH_LENGTH / 4)] as usize);
+            }
             for &item in self.get_list(list) {
                 offsets[item as usize] -= 1;
                 items[offsets[item as usize] as usize] = list;
@@ -134,6 +161,7 @@ impl Interner {
             }
             self.slots[slot] = new_index;
         }
+        reserve_huge_pages(&mut self.keys, 1);
         self.keys.push(key);
         new_index
     }
@@ -143,8 +171,11 @@ impl Interner {
         let mut indexes = Vec::with_capacity(keys.len());
         for keys in keys.chunks(PREFETCH_BATCH_LENGTH) {
             if !self.slots.is_empty() {
-                let candidates = keys.iter().map(|&key| self.slots[self.get_first_slot(key)]);
-                prefetch_items(&self.keys, &Vec::from_iter(candidates));
+                let slots = Vec::from_iter(keys.iter().map(|&key| self.get_first_slot(key)));
+                slots.iter().for_each(|&slot| prefetch_item(&self.slots, slot));
+                for index in slots.iter().map(|&slot| self.slots[slot]) {
+                    prefetch_item(&self.keys, if index == u32::MAX { 0 } else { index as usize });
+                }
             }
             indexes.extend(keys.iter().map(|&key| self.intern_key(key)));
         }
@@ -154,8 +185,11 @@ impl Interner {
     fn grow_slots(&mut self) {
         // The old slots are freed first.
         self.slots = Vec::new();
-        self.slots.resize((2 * self.keys.len() + 1).next_power_of_two(), u32::MAX);
+        self.slots = fill_huge_pages(u32::MAX, (2 * self.keys.len() + 1).next_power_of_two());
         for index in 0..self.keys.len() {
+            if let Some(&key) = self.keys.get(index + PREFETCH_BATCH_LENGTH) {
+                prefetch_item(&self.slots, self.get_first_slot(key));
+            }
             let slot = self.find_slot(self.keys[index], |_| false);
             self.slots[slot] = index as u32;
         }

@@ -83,6 +83,17 @@ impl Loader {
         Self { factors, variable_indexes, state_masks, factor_ids, run_factors, byte_count: 0 }
     }
 
+    /// Precedes the first run. Makes room for about as many factors as `byte_count` bytes of small encoded runs have.
+    pub fn reserve_capacity(&mut self, byte_count: usize) {
+        const RUN_BYTES: usize = 80;
+        let (run_count, rows) = (byte_count / RUN_BYTES + 1, &mut self.factors.rows);
+        self.variable_indexes = HashTable::with_capacity(run_count);
+        self.factors.variables.reserve(run_count);
+        rows.starts.reserve(run_count);
+        rows.weights.reserve(byte_count / 16);
+        rows.states.reserve(byte_count / 8);
+    }
+
     /// Leaves out the rows with the ascending `deleted_row_ids`.
     pub fn add_run(&mut self, run: &Run<'_>, deleted_row_ids: &[u64]) -> Result<()> {
         let first_index = deleted_row_ids.partition_point(|&row_id| row_id < run.first_row_id);

@@ -317,7 +317,12 @@ impl<'a> Run<'a> {
                 true => u8::from_le_bytes(take_array(bytes)?).into(),
                 false => u32::from_le_bytes(take_array(bytes)?),
             };
-            self.names.push(str::from_utf8(bytes.split_off(..length as usize)?).ok()?);
+            let name = bytes.split_off(..length as usize)?;
+            self.names.push(match name.is_ascii() {
+                // SAFETY: ASCII is UTF-8. The general validation is slow for short texts.
+                true => unsafe { str::from_utf8_unchecked(name) },
+                false => str::from_utf8(name).ok()?,
+            });
         }
         if has_short_items {
             let states = bytes.split_off(..row_count * width)?;

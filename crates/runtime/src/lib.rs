@@ -7,6 +7,7 @@
 mod blocking;
 mod compute;
 mod content_cache;
+mod huge_pages;
 mod memory;
 mod message;
 mod planted_fault;
@@ -22,6 +23,7 @@ pub use compute::{
     yield_if_preempted,
 };
 pub use content_cache::{ContentCache, Digest, compute_digest};
+pub use huge_pages::{fill_huge_pages, reserve_huge_pages};
 pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};
 pub use planted_fault::{PlantedFault, is_fault_planted};

@@ -74,6 +74,47 @@ async fn view_changes_rows_of_a_fragment_that_has_sections() {
     check_script(&start_with_model().await, script).await;
 }
 
+/// Each view is compared with a form of it whose changed rows only a scan finds.
+#[tokio::test(start_paused = true)]
+async fn view_finds_its_changed_factors_in_the_sections() {
+    let cluster = start_with_model().await;
+    let script = "2: INSERT INTO model SELECT NULL, 2 + id / 4, ARRAY['v' || id / 8, 'v' || id / 4 + 1], ARRAY[id / 2 % 2, id % 2], 1 + id % 7 FROM generate_series(0, 17999) AS id => INSERT 0 18000
+        0: SELECT count(*) FROM marginals('model', ARRAY['v0']) => [2]
+        2: INSERT INTO model VALUES (NULL, -1, '{v3}', '{0}', 1), (NULL, -1, '{v3}', '{1}', 2) => INSERT 0 2";
+    check_script(&cluster, script).await;
+    for condition in [
+        "variables = '{v1,v3}'",
+        "variables <> '{v1,v3}'",
+        "'v3' = ANY (variables) AND states[1] = 0",
+        "variables @> '{v0}' OR factor_id IN (7, -1)",
+        "variables && '{v2,v4000,unknown}' AND NOT factor_id = 3",
+        "variables[2] = 'v3'",
+        "factor_id = 4 OR states[2] = NULL",
+    ] {
+        let format_view = |name: &str, condition: &str| {
+            format!(
+                "CREATE VIEW weighted{name} AS SELECT factor_id, variables, states, CASE WHEN {condition} THEN weight + states[1] + 1 ELSE weight END AS weight FROM model; \
+                CREATE VIEW filtered{name} AS SELECT * FROM model WHERE NOT ({condition}) OR states[1] + states[2] <> 1 OR weight > 6;"
+            )
+        };
+        let views = format_view("", condition)
+            + &format_view("_scan", &format!("({condition})::integer > 0"));
+        let mut script = format!(
+            "0: DROP VIEW IF EXISTS weighted, filtered, weighted_scan, filtered_scan; {views} SELECT 1 => [1]"
+        );
+        for (name, other, count) in [
+            ("weighted", "weighted_scan", 0),
+            ("filtered", "filtered_scan", 0),
+            ("weighted", "model", 2),
+        ] {
+            script += &format!(
+                "\n0: SELECT least(count(*), 2) FROM (SELECT * FROM marginals('{name}', '{{v1,v3}}') EXCEPT SELECT * FROM marginals('{other}', '{{v1,v3}}')) AS differences => [{count}]"
+            );
+        }
+        check_script(&cluster, &script).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn view_changes_the_right_rows_after_compaction_has_removed_others() {
     // The larger model has sections.

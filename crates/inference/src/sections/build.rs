@@ -7,10 +7,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use bytes::Bytes;
 use cutwise_disk::Disk;
 use cutwise_holders::KeyCode;
-use cutwise_runtime::{MemoryBudget, check_cancellation, encode_message, yield_if_preempted};
+use cutwise_runtime::{
+    MemoryBudget, check_cancellation, encode_message, fill_huge_pages, reserve_huge_pages,
+    yield_if_preempted,
+};
 use cutwise_types::{Result, SqlState};
 use itertools::Itertools;
 
@@ -21,14 +23,14 @@ use super::key_map::{KeyMap, KeyMapWriter};
 use super::layout::{Footer, SectionFile, SectionLayout};
 use super::partition::{Partition, partition_factors};
 use super::validation::{RecentRows, identify_part};
-use crate::index_lists::Interner;
+use crate::index_lists::{IndexLists, Interner, prefetch_item};
 use crate::query::{Attempt, FirstWeight};
 use crate::runs::ModelFragment;
 
-/// The rows of incomplete sections are written when they take the memory limit divided by the first
-/// number, or the second number of bytes.
+/// Rows are written by section when they take the memory limit divided by the first number, or the
+/// second number of bytes.
 const MEMORY_DIVISOR: usize = 12;
-const MAX_BUFFERED_BYTES: usize = 128 << 20;
+const MAX_BUFFERED_BYTES: usize = 192 << 20;
 /// A section with this many small summaries compiles about as fast as one with rows.
 const MAX_CHILD_COUNT: u32 = 32;
 const ROWS_PER_CHILD: u32 = 32;
@@ -94,6 +96,15 @@ impl SectionFile {
     }
 }
 
+/// Encoded runs in the order of their row ids.
+#[derive(Default)]
+struct RunBuffer {
+    bytes: Vec<u8>,
+    /// For each slice of consecutive runs of one section, its start in `bytes` and that section.
+    starts: Vec<u32>,
+    sections: IndexLists,
+}
+
 struct Assembler<'a> {
     writer: FileWriter<'a>,
     sections: Vec<SectionLayout>,
@@ -114,7 +125,7 @@ impl Assembler<'_> {
         const SEVERAL_SECTIONS: u32 = u32::MAX - 1;
         let (codes, first_section) = (&graph.variable_codes, self.sections.len() as u32);
         let _reservation = self.memory.reserve(size_of::<u32>() * codes.len())?;
-        let mut sections = vec![NO_SECTION; graph.variable_count];
+        let mut sections = fill_huge_pages(NO_SECTION, graph.variable_count);
         let mut boundaries = vec![Vec::new(); partition.section_count];
         let mut row_counts = vec![0; partition.section_count];
         for (factor, &section) in (0..).zip(&partition.factor_sections) {
@@ -161,40 +172,33 @@ impl Assembler<'_> {
     ) -> Result<KeyMap> {
         let max_buffered_bytes =
             MAX_BUFFERED_BYTES.min(self.memory.get_limit_bytes() / MEMORY_DIVISOR);
-        let (mut buffers, mut buffered_bytes) = (vec![Vec::new(); partition.section_count], 0);
-        let (mut row_map, mut factor) = (KeyMapWriter::default(), 0);
-        let mut reservation = self.memory.create_reservation();
+        let (mut buffer, mut reservation) =
+            (RunBuffer::default(), self.memory.create_reservation());
+        let (mut row_map, mut factor, mut last_section) = (KeyMapWriter::default(), 0, None);
         fragment.visit_runs(|run| {
             factor = factor_ids.find_key(run.factor_id, factor);
-            let section = partition.factor_sections[factor as usize] as usize;
-            row_map.add_range(&mut self.writer, run.first_row_id as i64, section as u32)?;
+            let section = partition.factor_sections[factor as usize];
+            row_map.add_range(&mut self.writer, run.first_row_id as i64, section)?;
             recent_rows.add_run(run);
-            buffered_bytes += run.encode_into(&mut buffers[section]);
-            missing_row_counts[section] -= run.weights.len() as u64;
-            if missing_row_counts[section] == 0 {
-                let runs = Bytes::from(std::mem::take(&mut buffers[section]));
-                buffered_bytes -= runs.len();
-                self.sections[section].runs.push(self.writer.append_extent(&runs)?);
-                // The rows are still in the CPU's cache.
-                if self.sections[section].runs.len() == 1 {
-                    self.write_summary(
-                        section,
-                        SectionInput::load_rows(&[runs], &[], self.memory),
-                    )?;
-                }
-            } else if buffered_bytes > max_buffered_bytes {
-                for (layout, runs) in self.sections.iter_mut().zip(&mut buffers) {
-                    if !runs.is_empty() {
-                        layout.runs.push(self.writer.append_extent(&std::mem::take(runs))?);
-                    }
-                }
-                buffered_bytes = 0;
-            } else if 2 * buffered_bytes > reservation.get_byte_count() {
-                reservation.resize(2 * (buffered_bytes + max_buffered_bytes / 8))?;
+            missing_row_counts[section as usize] -= run.weights.len() as u64;
+            if last_section.replace(section) != Some(section) {
+                buffer.starts.push(buffer.bytes.len() as u32);
+                buffer.sections.add_list([section]);
+            }
+            run.encode_into(&mut buffer.bytes);
+            if buffer.bytes.len() > max_buffered_bytes {
+                self.write_runs(&mut buffer, &missing_row_counts)?;
+                last_section = None;
+            } else if 2 * buffer.bytes.len() > reservation.get_byte_count() {
+                let byte_count = (4 * buffer.bytes.len()).min(max_buffered_bytes);
+                reservation.resize(2 * byte_count)?;
+                let additional_bytes = byte_count + byte_count / 8 - buffer.bytes.len();
+                reserve_huge_pages(&mut buffer.bytes, additional_bytes);
             }
             Ok(())
         })?;
-        drop(reservation);
+        self.write_runs(&mut buffer, &missing_row_counts)?;
+        drop((buffer, reservation));
         let content = self.writer.open_content()?;
         for section in 0..self.sections.len() {
             if self.sections[section].summary.is_none() {
@@ -203,6 +207,41 @@ impl Assembler<'_> {
             }
         }
         row_map.finish_map(&mut self.writer)
+    }
+
+    /// Empties `buffer`. Summarizes each section that has all its rows there, while they are in the cache.
+    fn write_runs(&mut self, buffer: &mut RunBuffer, missing_row_counts: &[u64]) -> Result<()> {
+        const PREFETCH_DISTANCE: usize = 16;
+        let RunBuffer { bytes, starts, sections } = buffer;
+        let (slices, mut runs) =
+            (std::mem::take(sections).transpose(self.sections.len()), Vec::new());
+        starts.push(bytes.len() as u32);
+        for (section, &missing_row_count) in missing_row_counts.iter().enumerate() {
+            let slices = slices.get_list(section as u32).iter().map(|&slice| slice as usize);
+            let ranges = slices
+                .map(|slice| starts[slice] as usize..starts[slice + 1] as usize)
+                .collect_vec();
+            runs.clear();
+            for (index, range) in ranges.iter().enumerate() {
+                if let Some(later_range) = ranges.get(index + PREFETCH_DISTANCE) {
+                    prefetch_item(bytes, later_range.start);
+                    prefetch_item(bytes, later_range.end - 1);
+                }
+                runs.extend_from_slice(&bytes[range.clone()]);
+            }
+            if !runs.is_empty() {
+                self.sections[section].runs.push(self.writer.append_extent(&runs)?);
+                if missing_row_count == 0 && self.sections[section].runs.len() == 1 {
+                    self.write_summary(
+                        section,
+                        SectionInput::load_rows(&[&runs], &[], self.memory),
+                    )?;
+                }
+            }
+        }
+        bytes.clear();
+        starts.clear();
+        Ok(())
     }
 
     /// Adds a level above `level`, and returns true, unless it would have nearly as many sections.

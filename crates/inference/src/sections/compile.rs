@@ -33,6 +33,7 @@ impl<W> SectionInput<W> {
         memory: &MemoryBudget,
     ) -> Result<Self> {
         let mut loader = Loader::new(memory);
+        loader.reserve_capacity(runs.iter().map(|bytes| bytes.as_ref().len()).sum());
         for bytes in runs {
             decode_runs(bytes.as_ref(), |run| loader.add_run(run, deleted_row_ids))?;
         }

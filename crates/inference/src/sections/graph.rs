@@ -1,6 +1,7 @@
 //! Which factors have which variables, in a few bytes for each.
 
 use cutwise_holders::KeyCode;
+use cutwise_runtime::reserve_huge_pages;
 use cutwise_types::{Error, Result, SqlState};
 
 use crate::index_lists::{IndexLists, Interner};
@@ -60,6 +61,8 @@ impl GraphBuilder {
             );
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
+        self.scopes.reserve_lists(block.runs.len(), block.scopes.count_items());
+        reserve_huge_pages(&mut self.row_counts, block.runs.len());
         let variables = self.variables.intern_keys(&block.codes);
         for (run, &(factor_id, row_count)) in (0..).zip(&block.runs) {
             let factor = self.factors.intern_key(factor_id);

@@ -1,7 +1,7 @@
 //! A sorted map from integers to sections, in pages of a file.
 
 use bytes::Bytes;
-use cutwise_runtime::MemoryBudget;
+use cutwise_runtime::{MemoryBudget, reserve_huge_pages};
 use cutwise_types::Result;
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +53,8 @@ impl KeyMap {
         let max_count = pairs.size_hint().1.unwrap_or(0);
         // The sort takes half as much again.
         let _reservation = memory.reserve(max_count * ENTRY_BYTES * 3 / 2)?;
-        let mut entries = Vec::<Entry>::with_capacity(max_count);
+        let mut entries = Vec::<Entry>::new();
+        reserve_huge_pages(&mut entries, max_count);
         for (key, section) in pairs {
             match entries.last_mut() {
                 Some(last)

@@ -8,6 +8,7 @@
 
 mod added_rows;
 mod build;
+mod candidates;
 mod changes;
 mod compile;
 mod file;

@@ -5,11 +5,11 @@
 //! union-find algorithm, without computing any fill, and cuts it into subtrees from the leaves up.
 //! The result does not depend on how the ids or the row order relate to the graph.
 
-use cutwise_runtime::{MemoryBudget, check_cancellation, yield_if_preempted};
+use cutwise_runtime::{MemoryBudget, check_cancellation, fill_huge_pages, yield_if_preempted};
 use cutwise_types::Result;
 
 use super::graph::FactorGraph;
-use crate::index_lists::{IndexLists, PREFETCH_BATCH_LENGTH, prefetch_items};
+use crate::index_lists::{IndexLists, PREFETCH_BATCH_LENGTH, prefetch_item, prefetch_items};
 
 /// A variable in more factors, such as a storm, would bring distant parts of the graph into one
 /// level of the search. It is eliminated last, and the search does not pass through it.
@@ -50,25 +50,28 @@ pub fn partition_factors(
         .reserve(graph.scopes.estimate_bytes() + (size_of::<Vertex>() + 8) * variable_count)?;
     let occurrences = graph.scopes.transpose(variable_count);
     let order = search_breadth_first(&graph.scopes, &occurrences)?;
-    let vertices =
-        vec![Vertex { ancestor: UNSET, destination: UNSET, open_row_count: 0 }; variable_count];
+    let vertices = fill_huge_pages(
+        Vertex { ancestor: UNSET, destination: UNSET, open_row_count: 0 },
+        variable_count,
+    );
     let mut packer = Packer { vertices, section_row_count, section_count: 0 };
 
     // A factor's owner is the first of its variables to be eliminated.
-    let (mut owners, mut children) = (vec![UNSET; factor_count], Vec::new());
+    let mut owners = fill_huge_pages(UNSET, factor_count);
+    let (mut children, mut factors) = (Vec::new(), Vec::new());
     for (step, &variable) in order.iter().rev().enumerate() {
         if step % PREFETCH_BATCH_LENGTH == 0 {
             yield_if_preempted();
             check_cancellation()?;
             let batch = &order
                 [order.len().saturating_sub(step + PREFETCH_BATCH_LENGTH)..order.len() - step];
-            let factors = occurrences.gather_lists(batch).into_iter();
-            prefetch_items(
-                &packer.vertices,
-                &factors.clone().map(|factor| owners[factor as usize]).collect::<Vec<_>>(),
-            );
             prefetch_items(&packer.vertices, batch);
-            prefetch_items(&graph.row_counts, factors.as_slice());
+            occurrences.gather_lists(batch, &mut factors);
+            prefetch_items(&owners, &factors);
+            prefetch_items(&graph.row_counts, &factors);
+            for owner in factors.iter().map(|&factor| owners[factor as usize]) {
+                prefetch_item(&packer.vertices, if owner == UNSET { 0 } else { owner as usize });
+            }
         }
         let mut row_count = 0u32;
         for &factor in occurrences.get_list(variable) {
@@ -88,13 +91,22 @@ pub fn partition_factors(
         children.clear();
     }
     children.extend(
-        order.iter().filter(|&&variable| packer.vertices[variable as usize].ancestor == UNSET),
+        (0..).zip(&packer.vertices).filter(|pair| pair.1.ancestor == UNSET).map(|pair| pair.0),
     );
     // Section 0 takes the last components, and the factors without variables.
     packer.pack_subtrees(&children, SECTION_FLAG);
 
     let Packer { mut vertices, section_count, .. } = packer;
-    for &variable in &order {
+    for (step, &variable) in order.iter().enumerate() {
+        if let Some(&[near, .., far]) =
+            order.get(step + PREFETCH_BATCH_LENGTH / 8..step + PREFETCH_BATCH_LENGTH / 4)
+        {
+            prefetch_item(&vertices, far as usize);
+            prefetch_item(
+                &vertices,
+                (vertices[near as usize].destination as usize).min(variable_count),
+            );
+        }
         let destination = vertices[variable as usize].destination;
         if destination < SECTION_FLAG {
             vertices[variable as usize].destination = vertices[destination as usize].destination;
@@ -110,24 +122,29 @@ pub fn partition_factors(
 fn search_breadth_first(scopes: &IndexLists, occurrences: &IndexLists) -> Result<Vec<u32>> {
     let variables = 0..occurrences.count_lists() as u32;
     let is_hub = |variable| occurrences.get_list(variable).len() > MAX_SEARCHED_DEGREE;
-    let mut is_visited: Vec<bool> = variables.clone().map(is_hub).collect();
     let mut order = Vec::with_capacity(variables.len());
-    order.extend(variables.clone().filter(|&variable| is_hub(variable)));
-    let mut next_index = order.len();
+    let mut visited_bits = vec![0u64; variables.len().div_ceil(64)];
     let mut visit_variable = |variable: u32, order: &mut Vec<u32>| {
-        if !std::mem::replace(&mut is_visited[variable as usize], true) {
+        let (word, bit) = (&mut visited_bits[variable as usize / 64], 1 << (variable % 64));
+        if std::mem::replace(word, *word | bit) & bit == 0 {
             order.push(variable);
         }
     };
+    for hub in variables.clone().filter(|&variable| is_hub(variable)) {
+        visit_variable(hub, &mut order);
+    }
+    let (mut next_index, mut factors, mut neighbors) = (order.len(), Vec::new(), Vec::new());
     for start in variables {
         visit_variable(start, &mut order);
         while let Some(batch) = order[next_index..].chunks(PREFETCH_BATCH_LENGTH).next() {
-            yield_if_preempted();
-            check_cancellation()?;
-            next_index += batch.len();
-            for other in scopes.gather_lists(&occurrences.gather_lists(batch)) {
-                visit_variable(other, &mut order);
+            if next_index % PREFETCH_BATCH_LENGTH < batch.len() {
+                yield_if_preempted();
+                check_cancellation()?;
             }
+            next_index += batch.len();
+            occurrences.gather_lists(batch, &mut factors);
+            scopes.gather_lists(&factors, &mut neighbors);
+            neighbors.iter().for_each(|&other| visit_variable(other, &mut order));
         }
     }
     Ok(order)

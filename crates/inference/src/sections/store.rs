@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cutwise_algebra::FactorFilter;
 use cutwise_disk::Disk;
 use cutwise_holders::KeyCode;
 use cutwise_runtime::MemoryBudget;
 use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, TableSnapshot};
 use cutwise_types::{NodeId, Result, TableId};
 use parking_lot::Mutex;
+use roaring::RoaringTreemap;
 
 use super::SectionedFragment;
+use super::candidates::is_selective;
 use super::changes::Changes;
 use super::file::open_content;
 use super::layout::SectionFile;
@@ -125,6 +128,23 @@ impl SectionStore {
         let row_ids = fragment.snapshot.list_live_row_ids();
         let changes = Changes::find(&file, fragment, &row_ids, shared_codes, &self.memory)?;
         SectionedFragment::summarize_changes::<W>(file, changes, conditions, earlier, &self.memory)
+    }
+
+    /// Returns the ids of at least the rows that satisfy `filter` or are invalid, or `None` if only a scan
+    /// finds them. A query meets any error again when it loads its sections.
+    pub fn find_candidate_rows(
+        &self,
+        fragment: ModelFragment<'_>,
+        filter: &FactorFilter,
+    ) -> Option<RoaringTreemap> {
+        if !is_selective(filter) || !self.needs_sections(fragment.snapshot.count_live_rows()) {
+            return None;
+        }
+        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, drop).ok()?;
+        Some(
+            file.find_rows(filter).ok()?
+                | (fragment.snapshot.list_live_row_ids() - &file.footer.row_ids),
+        )
     }
 
     /// Returns the home and the table of each fragment that has a file.

@@ -5,6 +5,7 @@ use cutwise_expression::{ColumnId, Expr, Function, is_identity_cast};
 use cutwise_types::{DataType, Error, Result, SqlState};
 use itertools::Itertools;
 
+use super::factor_filter::ModelColumns;
 use super::scope::Relation;
 use super::source_home::expose_source_home;
 use super::{Binder, HOME_COLUMN_NAME};
@@ -89,6 +90,8 @@ impl Binder<'_> {
             return None;
         }
 
+        let filter = ModelColumns { factor_id, variables, weight: &stored_weight }
+            .select_changed_rows(&predicate, weight);
         let (mut source, row_id) =
             (source.clone(), self.factory.columns.allocate_field(DataType::BigInt));
         source.columns.push((ScanColumn::RowId, row_id.clone()));
@@ -109,7 +112,7 @@ impl Binder<'_> {
             .project(self.assign_new_ids(outputs));
         Some(FactorSource::Stored {
             scan,
-            changes: Some(FactorChanges { view_name: view_name.into(), plan }),
+            changes: Some(FactorChanges { view_name: view_name.into(), plan, filter }),
         })
     }
 }

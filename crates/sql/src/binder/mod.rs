@@ -10,6 +10,7 @@ mod data_type;
 mod definition;
 mod earlier_columns;
 mod expression;
+mod factor_filter;
 mod factor_model;
 mod from;
 mod function;
