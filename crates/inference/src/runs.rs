@@ -1,6 +1,7 @@
 //! Reads the rows of a factor model as runs, and validates each row.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_holders::{KeyCode, compute_text_code};
@@ -334,6 +335,10 @@ impl<'a> Run<'a> {
         let weights = bytes.split_off(..8 * row_count)?.as_chunks().0;
         self.weights.extend(weights.iter().map(|&weight| f64::from_le_bytes(weight)));
         Some(())
+    }
+
+    pub fn list_row_ids(&self) -> Range<u64> {
+        self.first_row_id..self.first_row_id + self.weights.len() as u64
     }
 
     fn clear_lists(&mut self) {

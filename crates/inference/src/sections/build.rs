@@ -22,7 +22,7 @@ use super::graph::{FactorGraph, GraphBuilder};
 use super::key_map::{KeyMap, KeyMapWriter};
 use super::layout::{Footer, SectionFile, SectionLayout};
 use super::partition::{Partition, partition_factors};
-use super::validation::{RecentRows, identify_part};
+use super::validation::{RangeDigests, identify_part};
 use crate::index_lists::{IndexLists, Interner, prefetch_item};
 use crate::query::{Attempt, FirstWeight};
 use crate::runs::ModelFragment;
@@ -61,14 +61,13 @@ impl SectionFile {
         let factor_sections = assembler.write_factor_map(&factor_ids.keys, &partition)?;
         let row_counts = assembler.add_level(graph, &partition)?;
         reservation.resize(factor_ids.estimate_bytes())?;
-        let row_ids = fragment.snapshot.list_live_row_ids();
-        let mut recent_rows = RecentRows::new(&row_ids, memory)?;
+        let mut range_digests = RangeDigests::default();
         let row_sections = assembler.write_rows(
             fragment,
             &factor_ids,
             &partition,
             row_counts,
-            &mut recent_rows,
+            &mut range_digests,
         )?;
         drop((factor_ids, reservation));
 
@@ -83,7 +82,8 @@ impl SectionFile {
         let invalid_sections = sections.iter().positions(|section| section.summary.is_none());
         writer.append_footer(&Footer {
             column_indexes: fragment.column_indexes,
-            row_ids,
+            row_ids: fragment.snapshot.list_live_row_ids(),
+            range_digests,
             source_parts: fragment.snapshot.parts.iter().map(identify_part).collect(),
             roots: level.map(|section| section as u32).collect(),
             invalid_sections: invalid_sections.map(|section| section as u32).collect(),
@@ -92,7 +92,7 @@ impl SectionFile {
             factor_sections,
             row_sections,
         })?;
-        Ok(Self { recent_rows: Some(recent_rows), ..Self::open(writer.open_content()?)? })
+        Self::open(writer.open_content()?)
     }
 }
 
@@ -168,7 +168,7 @@ impl Assembler<'_> {
         factor_ids: &Interner,
         partition: &Partition,
         mut missing_row_counts: Vec<u64>,
-        recent_rows: &mut RecentRows,
+        range_digests: &mut RangeDigests,
     ) -> Result<KeyMap> {
         let max_buffered_bytes =
             MAX_BUFFERED_BYTES.min(self.memory.get_limit_bytes() / MEMORY_DIVISOR);
@@ -179,7 +179,7 @@ impl Assembler<'_> {
             factor = factor_ids.find_key(run.factor_id, factor);
             let section = partition.factor_sections[factor as usize];
             row_map.add_range(&mut self.writer, run.first_row_id as i64, section)?;
-            recent_rows.add_run(run);
+            range_digests.add_run(run);
             missing_row_counts[section as usize] -= run.weights.len() as u64;
             if last_section.replace(section) != Some(section) {
                 buffer.starts.push(buffer.bytes.len() as u32);

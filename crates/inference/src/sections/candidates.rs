@@ -28,9 +28,7 @@ impl SectionFile {
             check_cancellation()?;
             decode_runs(&self.get_section(section).read_runs(&self.content)?.concat(), |run| {
                 if filter.matches_factor(run.factor_id, &run.names) {
-                    row_ids.insert_range(
-                        run.first_row_id..run.first_row_id + run.weights.len() as u64,
-                    );
+                    row_ids.insert_range(run.list_row_ids());
                 }
                 Ok(())
             })?;

@@ -17,7 +17,7 @@ use super::changes::DeletedRows;
 use super::file::{Extent, FileContent, read_footer};
 use super::key_map::{KeyMap, KeyMapReader};
 use super::summaries::ChangedSummaries;
-use super::validation::{ComparedRows, RecentRows};
+use super::validation::{ComparedRows, RangeDigests};
 use crate::wire::Version;
 
 #[derive(Serialize, Deserialize)]
@@ -26,6 +26,7 @@ pub struct Footer {
     pub row_ids: RoaringTreemap,
     /// The parts that the rows were read from.
     pub source_parts: BTreeSet<SnapshotVersion>,
+    pub range_digests: RangeDigests,
     /// By level, so a parent follows its children.
     pub sections: Vec<SectionLayout>,
     /// The sections without a parent.
@@ -66,8 +67,6 @@ pub struct SectionFile {
     /// Covers the checksums of all extents.
     pub version: Version,
     pub compared_rows: Mutex<ComparedRows>,
-    /// `None` if an earlier process built the file.
-    pub recent_rows: Option<RecentRows>,
     /// Those of the last snapshot.
     pub deleted_rows: Mutex<Option<Arc<DeletedRows>>>,
     pub added_blocks: Mutex<AddedBlocks>,
@@ -83,7 +82,6 @@ impl SectionFile {
             footer,
             version: Version::from_content(&footer_bytes),
             compared_rows: Mutex::default(),
-            recent_rows: None,
             deleted_rows: Mutex::default(),
             added_blocks: Mutex::default(),
             changed_summaries: ChangedSummaries::default(),

@@ -14,6 +14,9 @@ use crate::index_lists::{IndexLists, PREFETCH_BATCH_LENGTH, prefetch_item, prefe
 /// A variable in more factors, such as a storm, would bring distant parts of the graph into one
 /// level of the search. It is eliminated last, and the search does not pass through it.
 const MAX_SEARCHED_DEGREE: usize = 256;
+/// A level this long is not that of a narrow band, so its order is free. In ascending order, its data
+/// is read nearly sequentially.
+const MIN_SORTED_LEVEL_LENGTH: usize = 1 << 14;
 const UNSET: u32 = u32::MAX;
 /// Marks a destination that is a section and not a variable.
 const SECTION_FLAG: u32 = 1 << 31;
@@ -136,7 +139,15 @@ fn search_breadth_first(scopes: &IndexLists, occurrences: &IndexLists) -> Result
     let (mut next_index, mut factors, mut neighbors) = (order.len(), Vec::new(), Vec::new());
     for start in variables {
         visit_variable(start, &mut order);
-        while let Some(batch) = order[next_index..].chunks(PREFETCH_BATCH_LENGTH).next() {
+        let mut level_end = next_index;
+        while next_index < order.len() {
+            if next_index == level_end {
+                level_end = order.len();
+                if level_end - next_index >= MIN_SORTED_LEVEL_LENGTH {
+                    order[next_index..].sort_unstable();
+                }
+            }
+            let batch = &order[next_index..level_end.min(next_index + PREFETCH_BATCH_LENGTH)];
             if next_index % PREFETCH_BATCH_LENGTH < batch.len() {
                 yield_if_preempted();
                 check_cancellation()?;

@@ -3,52 +3,40 @@
 //! Row ids alone do not: a fragment that continues from a backup or from a lagging copy gives used
 //! ids to other rows. A part that the file was built from is recognized by its content hash. The
 //! rows of any other part, such as the output of a compaction, are compared with the file's, once.
+//! Those rows may be in all sections, so the file has a digest for each range of row ids.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwise_runtime::{
-    MemoryBudget, Reservation, check_cancellation, encode_message, yield_if_preempted,
-};
+use cutwise_runtime::{check_cancellation, yield_if_preempted};
 use cutwise_segment::{Part, SnapshotVersion, TableSnapshot};
-use cutwise_types::Result;
+use cutwise_types::{Result, combine_hashes, hash_text, mix_bits};
 use roaring::RoaringTreemap;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+use serde::{Deserialize, Serialize};
 
 use super::layout::SectionFile;
 use crate::runs::{ModelFragment, Run, decode_runs};
 
-/// At most this many rows are recent, and one in [`ROWS_PER_RECENT_ROW`].
-const MAX_RECENT_ROW_COUNT: u64 = 1 << 17;
-const ROWS_PER_RECENT_ROW: u64 = 32;
+const RANGE_ID_COUNT: u64 = 1024;
 
-/// The hashes of a file's last rows. Compactions soon merge them, and if updates wrote them, comparing
-/// them with the file would read every section.
-pub struct RecentRows {
-    first_row_id: u64,
-    /// By ascending row id.
-    hashes: Vec<(u64, u128)>,
-    _reservation: Reservation,
-}
+/// For each range of row ids that has rows, its first id and the sum of their hashes.
+#[derive(Default, Serialize, Deserialize)]
+pub struct RangeDigests(Vec<(u64, u64)>);
 
-impl RecentRows {
-    pub fn new(row_ids: &RoaringTreemap, memory: &MemoryBudget) -> Result<Self> {
-        let count = MAX_RECENT_ROW_COUNT.min(row_ids.len() / ROWS_PER_RECENT_ROW);
-        Ok(Self {
-            first_row_id: row_ids.select(row_ids.len() - count).unwrap_or(u64::MAX),
-            hashes: Vec::with_capacity(count as usize),
-            _reservation: memory.reserve(size_of::<(u64, u128)>() * count as usize)?,
-        })
-    }
-
+impl RangeDigests {
     /// Takes runs in ascending order.
+    #[inline]
     pub fn add_run(&mut self, run: &Run<'_>) {
-        if run.first_row_id >= self.first_row_id {
-            self.hashes.extend(hash_rows(run, |_| true));
+        for (row_id, hash) in hash_rows(run) {
+            let first_id = row_id - row_id % RANGE_ID_COUNT;
+            match self.0.last_mut() {
+                Some(last) if last.0 == first_id => last.1 = last.1.wrapping_add(hash),
+                _ => self.0.push((first_id, hash)),
+            }
         }
     }
 
-    fn contains_row(&self, row: &(u64, u128)) -> bool {
-        self.hashes.binary_search(row).is_ok()
+    fn find_digest(&self, first_id: u64) -> u64 {
+        self.0.binary_search_by_key(&first_id, |range| range.0).map_or(0, |index| self.0[index].1)
     }
 }
 
@@ -84,46 +72,57 @@ impl SectionFile {
     }
 
     fn compare_rows(&self, fragment: ModelFragment<'_>, row_ids: &RoaringTreemap) -> Result<bool> {
-        let (mut snapshot_digest, mut file_digest, mut sections) = (0, 0, BTreeSet::new());
-        let mut row_sections = self.footer.row_sections.open_reader(&self.content);
-        let (snapshot, mut older_ids) =
-            (&fragment.snapshot.select_row_ids(row_ids), RoaringTreemap::new());
+        let (snapshot, mut digests) =
+            (&fragment.snapshot.select_row_ids(row_ids), RangeDigests::default());
         ModelFragment { snapshot, ..fragment }.visit_runs(|run| {
-            for row @ (row_id, hash) in hash_rows(run, |_| true) {
-                if !self.recent_rows.as_ref().is_some_and(|recent| recent.contains_row(&row)) {
-                    sections.insert(row_sections.find_range(row_id as i64)?);
-                    older_ids.insert(row_id);
-                    snapshot_digest = hash.wrapping_add(snapshot_digest);
-                }
-            }
+            digests.add_run(run);
             Ok(())
         })?;
-        for section in sections {
+        // The ranges' other rows, which have been deleted or are in other parts, make up the difference.
+        let (mut difference, mut other_ids) = (0u64, RoaringTreemap::new());
+        for (first_id, digest) in digests.0 {
+            let file_digest = self.footer.range_digests.find_digest(first_id);
+            difference = difference.wrapping_add(file_digest).wrapping_sub(digest);
+            other_ids.insert_range(first_id..first_id + RANGE_ID_COUNT);
+        }
+        let other_ids = (other_ids & &self.footer.row_ids) - row_ids;
+        let mut row_sections = self.footer.row_sections.open_reader(&self.content);
+        let mut ids_by_section = BTreeMap::<u32, BTreeSet<u64>>::new();
+        for row_id in other_ids {
+            ids_by_section
+                .entry(row_sections.find_range(row_id as i64)?)
+                .or_default()
+                .insert(row_id);
+        }
+        for (section, ids) in ids_by_section {
             yield_if_preempted();
             check_cancellation()?;
-            let runs = self.get_section(section).read_runs(&self.content)?.concat();
-            decode_runs(&runs, |run| {
-                for (_, hash) in hash_rows(run, |row_id| older_ids.contains(row_id)) {
-                    file_digest = hash.wrapping_add(file_digest);
+            decode_runs(&self.get_section(section).read_runs(&self.content)?.concat(), |run| {
+                if ids.range(run.list_row_ids()).next().is_some() {
+                    let rows = hash_rows(run).filter(|(row_id, _)| ids.contains(row_id));
+                    difference = rows.fold(difference, |sum, (_, hash)| sum.wrapping_sub(hash));
                 }
                 Ok(())
             })?;
         }
-        Ok(snapshot_digest == file_digest)
+        Ok(difference == 0)
     }
 }
 
-/// Returns the id of each selected row of `run`, and a hash of its id and its values.
-fn hash_rows(
-    run: &Run<'_>,
-    is_selected: impl Fn(u64) -> bool,
-) -> impl Iterator<Item = (u64, u128)> {
-    let mut scope_hash = None;
-    let rows = run.weights.iter().enumerate().zip(run.first_row_id..);
-    rows.filter(move |&(_, row_id)| is_selected(row_id)).map(move |((index, weight), row_id)| {
-        let seed = *scope_hash
-            .get_or_insert_with(|| xxh3_64(&encode_message(&(run.factor_id, &run.names[..]))));
+/// Returns the id of each row of `run`, and a hash of its id and its values.
+#[inline]
+fn hash_rows(run: &Run<'_>) -> impl Iterator<Item = (u64, u64)> {
+    let scope_hash = run
+        .names
+        .iter()
+        .map(|name| hash_text(name))
+        .fold(mix_bits(run.factor_id as u64), combine_hashes);
+    run.weights.iter().enumerate().zip(run.first_row_id..).map(move |((index, weight), row_id)| {
         let states = &run.states[index * run.names.len()..][..run.names.len()];
-        (row_id, xxh3_128_with_seed(&encode_message(&(row_id, states, weight)), seed))
+        let hash = states
+            .iter()
+            .map(|&state| state as u64)
+            .fold(combine_hashes(scope_hash, row_id), combine_hashes);
+        (row_id, combine_hashes(hash, weight.to_bits()))
     })
 }

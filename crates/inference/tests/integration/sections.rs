@@ -1,11 +1,12 @@
 //! Large fragments, which are divided into sections on disk.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_disk::{Disk, FileSystemDisk, MemoryDisk};
 use cutwise_inference::InferenceCache;
 use cutwise_runtime::MemoryBudget;
-use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, PartRows, Segment};
+use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, Segment};
 use cutwise_types::{Batch, SqlState, Value};
 use itertools::{Itertools, iproduct};
 use rand::RngExt;
@@ -101,7 +102,6 @@ fn a_restarted_node_reads_no_row_of_an_unchanged_model() {
 /// A node that continues from a backup gives used row ids to other rows.
 #[test]
 fn a_section_file_of_another_history_is_not_used() {
-    // The hashes of the last rows stay in memory.
     for (is_restarted, is_in_memory, row) in iproduct!([false, true], [false, true], [400, 795]) {
         let disk = Arc::new(MemoryDisk::new());
         let mut cluster = create_chain_cluster(&disk);
@@ -137,6 +137,34 @@ fn a_section_file_outlasts_a_compaction() {
     part.rows = PartRows::Memory(part.read(&[0, 1, 2, 3], 0..part.row_count()).unwrap());
     assert_eq!(cluster.run_query(Some(&["v100"]), &[]), Ok(expected));
     assert_eq!(disk.read_file(&name).unwrap(), content);
+}
+
+/// A rewritten segment has no deleted rows, and its rows may be in every section.
+#[test]
+fn a_rewritten_part_is_validated_without_its_sections() {
+    let (disk, rng) = (Arc::new(MemoryDisk::new()), &mut create_rng(2));
+    let mut cluster = Cluster::from_model(&draw_pairwise(list_band_edges(1001, 1), rng), 1, rng);
+    cluster.caches[0] = create_sectioned_cache(&disk, 64);
+    cluster.run_query(Some(&["v10"]), &[]).unwrap();
+    let batch = cluster.snapshots[0].parts[0].read(&[0, 1, 2, 3], 0..4000).unwrap();
+    let name = disk.list_files().unwrap().remove(0);
+    let mut content = disk.read_file(&name).unwrap().unwrap().to_vec();
+    // A node that reads the section of this row builds the file again.
+    let weight = batch.columns[3].get_value(3500).as_float().unwrap().to_le_bytes();
+    let offset = content.windows(8).position(|bytes| bytes == weight).unwrap();
+    content[offset] ^= 1;
+    disk.replace_file(&name, &content).unwrap();
+    let create_part = |rows: Range<usize>| Part {
+        first_row_id: rows.start as u64,
+        rows: PartRows::Memory(batch.slice(rows)),
+        deleted: None,
+    };
+    cluster.snapshots[0].parts = vec![create_part(0..1500), create_part(1504..4000)];
+    cluster.caches[0] = create_sectioned_cache(&Arc::default(), u32::MAX);
+    let expected = cluster.run_query(Some(&["v374"]), &[]).unwrap();
+    cluster.caches[0] = create_sectioned_cache(&disk, 64);
+    assert_eq!(cluster.run_query(Some(&["v374"]), &[]), Ok(expected));
+    assert_eq!(disk.read_file(&name).unwrap().unwrap(), content);
 }
 
 /// A variable that joined a boundary would add clusters to the forest over the summaries.
