@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import multiprocessing
 import select
 import signal
@@ -10,8 +11,8 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from ctypes import c_double
 from dataclasses import replace
-from multiprocessing.synchronize import Event
 from pathlib import Path
 
 import psycopg
@@ -21,7 +22,7 @@ from reference import Record
 
 from full_size.queries import CLASS_TITLES
 
-# Statements in the order of their offset_seconds.
+# Statements in the order of their offset_seconds. An entry without sql only opens a connection.
 Schedule = Callable[[], Iterable[Record]]
 
 MAX_THREAD_COUNT = 4096
@@ -35,6 +36,9 @@ OMITTED_FIELDS = (
     "required_nodes",
 )
 RETRY_DELAY_SECONDS = 2
+PANEL_CHECK_DELAY_SECONDS = 2
+# A statement that is submitted later than this records its delay.
+MAX_CLIENT_DELAY_SECONDS = 0.02
 # A write with another SQLSTATE changed nothing. None is a lost connection.
 UNKNOWN_OUTCOMES = ("40003", "None")
 
@@ -98,9 +102,18 @@ class Client:
             while not is_idle(connection := self.idle_connections[node].pop()):
                 connection.close()
             return connection
+        return self.open_connection(node)
+
+    def open_connection(self, node: str) -> psycopg.Connection:
         connection = self.cluster.connect_to_node(node)
         connection.prepare_threshold = None
         return connection
+
+    def add_idle_connection(self, request: Record) -> None:
+        with contextlib.suppress(psycopg.Error):
+            self.idle_connections[request["node"]].append(
+                self.open_connection(request["node"])
+            )
 
     def submit_statement(
         self, query: Record
@@ -114,6 +127,8 @@ class Client:
             return failure, Measurement(
                 query, "", max(0, time.monotonic() - scheduled_time)
             )
+        if (delay := time.monotonic() - scheduled_time) > MAX_CLIENT_DELAY_SECONDS:
+            query["client_delay_seconds"] = delay
         result, seconds = submit_query(connection, query, scheduled_time)
         measurement = Measurement(query, "", seconds)
         if query["class"] in CLASS_TITLES:
@@ -141,13 +156,16 @@ class Client:
             measurement.query = query | self.describe(measurement)
             append_measurement(self.output_path, measurement)
 
-        # Checking a large result holds the interpreter's lock, which would delay other statements.
+        # Checking a large result, or many at once, holds the interpreter's lock, which would delay other statements.
         if "expected_digest" in query:
             self.deferred_checks.append(record_outcome)
-        else:
-            record_outcome()
+            return
+        if query["class"] == "panel":
+            time.sleep(max(0, PANEL_CHECK_DELAY_SECONDS - entry.elapsed_seconds))
+        record_outcome()
 
-    def run_schedule(self, schedule: Schedule, is_stopped: Event) -> None:
+    def run_schedule(self, schedule: Schedule, stop_time: c_double) -> None:
+        """Submits every statement that is scheduled before `stop_time`, however late."""
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         threading.stack_size(512 << 10)
         errors: list[BaseException] = []
@@ -158,17 +176,14 @@ class Client:
         with ThreadPoolExecutor(MAX_THREAD_COUNT) as threads:
             for query in schedule():
                 lead_seconds = query.pop("lead_seconds", CONNECTION_LEAD_SECONDS)
-                delay = (
-                    self.start_time
-                    + query["offset_seconds"]
-                    - lead_seconds
-                    - time.monotonic()
-                )
-                if is_stopped.wait(max(0, delay)):
+                scheduled_time = self.start_time + query["offset_seconds"]
+                time.sleep(max(0, scheduled_time - lead_seconds - time.monotonic()))
+                if scheduled_time > stop_time.value:
                     break
-                threads.submit(self.run_statement, query).add_done_callback(
-                    collect_error
+                task = (
+                    self.run_statement if "sql" in query else self.add_idle_connection
                 )
+                threads.submit(task, query).add_done_callback(collect_error)
         for check in self.deferred_checks:
             check()
         if errors:
@@ -181,10 +196,10 @@ def run_clients(
 ) -> Iterator[None]:
     """Runs each schedule in a process. On exit, waits for the end of finite schedules, and stops others."""
     context = multiprocessing.get_context("fork")
-    is_stopped = context.Event()
+    stop_time = context.RawValue(c_double, math.inf)
     processes = [
         context.Process(
-            target=client.run_schedule, args=(schedule, is_stopped), daemon=True
+            target=client.run_schedule, args=(schedule, stop_time), daemon=True
         )
         for schedule in schedules
     ]
@@ -192,7 +207,7 @@ def run_clients(
         process.start()
     yield
     if not is_finite:
-        is_stopped.set()
+        stop_time.value = time.monotonic()
     for process in processes:
         process.join()
         if process.exitcode:

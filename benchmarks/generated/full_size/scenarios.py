@@ -33,7 +33,7 @@ from full_size.faults import FAULT_PLANS, FaultPlanner, FaultSchedule
 from full_size.grid import HISTORY_END, Grid, load_grid
 from full_size.injection import FaultInjector, check_start_time
 from full_size.schedules import (
-    PANEL_LEAD_SECONDS,
+    PREPARATION_SECONDS,
     SCREEN_COUNT,
     group_by_shape,
     schedule_loads,
@@ -276,7 +276,7 @@ class ScenarioRunner:
     @contextlib.contextmanager
     def inject_faults(self, schedule: FaultSchedule) -> Iterator[float]:
         """Yields the monotonic time of offset 0. Other machines inject their faults by themselves."""
-        start_time = time.time() + PANEL_LEAD_SECONDS
+        start_time = time.time() + PREPARATION_SECONDS
         injector = None
         if schedule.faults and self.arguments.cluster:
             if self.arguments.start_at is None:

@@ -1,6 +1,7 @@
 """The arrivals of ad-hoc queries, panel refreshes and writes."""
 
 import itertools
+import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -22,6 +23,8 @@ CLASS_PERCENTAGES = {
 }
 SCREEN_COUNT, PANELS_PER_SCREEN, DISTINCT_PANEL_COUNT = 50, 10, 40
 REFRESH_INTERVAL_SECONDS = 5
+# Writers connect in this time before a scenario starts.
+PREPARATION_SECONDS = 6
 # Connecting all panels takes a few seconds.
 PANEL_LEAD_SECONDS = 3
 MICROSECONDS_PER_MILLISECOND = 1000
@@ -142,6 +145,12 @@ def schedule_writes(
     """`nodes` take turns without end. Each run has other new keys, because the earlier ones are stored."""
     random = Random()
     phase = random.random()
+    connected_nodes = nodes * math.ceil(2 * per_second / len(nodes))
+    for index, node in enumerate(connected_nodes):
+        offset = (PREPARATION_SECONDS - 1) * index / len(
+            connected_nodes
+        ) - PREPARATION_SECONDS
+        yield {"node": grid.names[node], "offset_seconds": offset, "lead_seconds": 0}
     for index, node in enumerate(itertools.cycle(random.sample(nodes, len(nodes)))):
         yield draw_write(grid, random, node, table) | {
             "offset_seconds": round((index + phase) / per_second, 4)

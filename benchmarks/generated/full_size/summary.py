@@ -174,6 +174,19 @@ def format_unanswerable(measurements: list[Measurement]) -> Iterator[str]:
             )
 
 
+def format_client_delays(measurements: list[Measurement]) -> Iterator[str]:
+    delays = [
+        item.query["client_delay_seconds"]
+        for item in measurements
+        if "client_delay_seconds" in item.query and "retry_seconds" not in item.query
+    ]
+    if delays:
+        yield (
+            f"The driver submitted {len(delays)} statements late, by up to {max(delays):.2f} s, "
+            "because it was busy or had to connect. Their times include that."
+        )
+
+
 def compare_with_baseline(measurements: list[Measurement]) -> Iterator[str]:
     """A query's baseline is the median time of its shape in BASELINE_SECTION."""
     sections: dict[str, dict[tuple[str, str], list[float]]] = defaultdict(
@@ -261,6 +274,7 @@ def format_summary(measurements: list[Measurement]) -> str:
             map(format_query_row, queries),
         ),
         *format_sections(measurements),
+        *format_client_delays(measurements),
         *compare_with_baseline(measurements),
         f"Wrong answers: {wrong_count}. Other misses: {len(misses) - wrong_count}.",
         "\n".join(format_misses(misses)),
