@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use cutwise_types::simd::map_pairs;
+use cutwise_types::simd::{map_pairs, test_any};
 use cutwise_types::{Batch, Column, ColumnData, Error, Numeric, Result, Value, find_set_indexes};
 
 use crate::memoize::{MIN_ROW_COUNT, RUN_COST, estimate_cost, evaluate_distinct};
@@ -281,7 +281,7 @@ impl Rows<'_> {
 
     /// Evaluates `expr` with arbitrary results, but no error, where `is_needed` is false.
     fn evaluate_where(&self, expr: &Expr, is_needed: &[bool]) -> Result<Datum> {
-        if !is_needed.contains(&false) {
+        if !test_any(is_needed, |is_needed| !is_needed) {
             return self.evaluate(expr);
         }
         // A row that is not needed may still hit a limit.

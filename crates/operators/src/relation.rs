@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 pub(crate) use cutwise_expression::evaluate_all;
 use cutwise_expression::{ColumnId, Field};
-use cutwise_types::simd::{map_pairs, map_slice};
+pub(crate) use cutwise_types::simd::take_indexes;
+use cutwise_types::simd::{map_pairs, map_slice, test_any};
 use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
 use crate::{LocalContext, MemoryBudget, Reservation};
@@ -64,8 +65,20 @@ pub(crate) fn get_column_ids(fields: &[Field]) -> Vec<ColumnId> {
     fields.iter().map(|field| field.id).collect()
 }
 
-pub(crate) fn take_indexes<T: Copy>(values: &[T], indexes: &[u32]) -> Vec<T> {
-    indexes.iter().map(|&index| values[index as usize]).collect()
+/// Returns the end of each run of equal `values`, or `None` if the runs are short.
+pub(crate) fn find_long_runs<T: Copy + PartialEq>(values: &[T]) -> Option<Vec<u32>> {
+    const MIN_MEAN_LENGTH: usize = 24;
+    const TRIAL_LENGTH: usize = 2 * MIN_MEAN_LENGTH;
+    if values.get(..TRIAL_LENGTH)?.chunk_by(T::eq).nth(TRIAL_LENGTH / 4).is_some() {
+        return None;
+    }
+    let mut ends = Vec::new();
+    let is_last = map_pairs(values, &values[1..], |value, next| value != next);
+    if test_any(&is_last, |is_last| is_last) {
+        ends = map_slice(&find_set_indexes(&is_last), |row| row + 1);
+    }
+    ends.push(values.len() as u32);
+    (MIN_MEAN_LENGTH * ends.len() <= values.len()).then_some(ends)
 }
 
 pub(crate) fn replace_nulls<T: Copy>(values: &[T], nulls: &[bool], replacement: T) -> Vec<T> {

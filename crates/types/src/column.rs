@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::simd::{map_pairs, map_slice};
+use crate::simd::{map_pairs, map_slice, take_indexes};
 use crate::{ArrayDictionary, Interval, Numeric, Text, Value, find_set_indexes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,7 +91,7 @@ impl From<ColumnData> for Column {
 
 impl ColumnData {
     pub fn take(&self, indexes: &[u32]) -> Self {
-        map_rows!(self, |rows| take_rows(rows, indexes))
+        map_rows!(self, |rows| take_indexes(rows, indexes))
     }
 }
 
@@ -171,7 +171,7 @@ impl Column {
     }
 
     pub fn take(&self, indexes: &[u32]) -> Self {
-        map_column!(self, |rows| take_rows(rows, indexes))
+        map_column!(self, |rows| take_indexes(rows, indexes))
     }
 
     /// As `take`, but outputs NULL for each [`NULL_INDEX`].
@@ -183,7 +183,7 @@ impl Column {
         let nulls = match &self.nulls {
             None => map_slice(indexes, |index| index == NULL_INDEX),
             Some(nulls) => {
-                map_pairs(&take_rows(nulls, &valid_indexes), indexes, |is_null, index| {
+                map_pairs(&take_indexes(nulls, &valid_indexes), indexes, |is_null, index| {
                     is_null | (index == NULL_INDEX)
                 })
             }
@@ -232,8 +232,4 @@ impl Column {
             _ => self.estimate_bytes(),
         }
     }
-}
-
-fn take_rows<T: Clone>(rows: &[T], indexes: &[u32]) -> Vec<T> {
-    indexes.iter().map(|&index| rows[index as usize].clone()).collect()
 }

@@ -177,26 +177,33 @@ impl ExactFloat {
     pub fn divide_in_words(&self, divisor: u64) -> Option<f64> {
         /// A quotient with this many bits or one more has the bits that decide its rounding.
         const QUOTIENT_BIT_COUNT: i64 = 61;
-        const WORD_BITS: i64 = Word::BITS as i64;
-        let (mantissa, exponent) = self.get_parts()?;
         let divisor_bit_count = i64::from(divisor.checked_ilog2()?) + 1;
-        let (sign, words) = mantissa.as_sign_words();
-        let Some(last_word) = words.last() else { return (exponent == 0).then_some(0.0) };
-        let bit_count = WORD_BITS * words.len() as i64 - i64::from(last_word.leading_zeros());
-        let shift = bit_count - divisor_bit_count - QUOTIENT_BIT_COUNT;
-        let shifted_words =
-            (0..).zip(words).map(|(index, &word)| match WORD_BITS * index - shift {
-                position @ 0.. => u128::from(word) << position,
-                position => u128::from(word).unbounded_shr(-position as u32),
-            });
-        let dividend = shifted_words.fold(0, |bits, word| bits | word);
+        let (mantissa, exponent) = self.get_parts()?;
+        let Some((dividend, shift)) =
+            take_top_bits(mantissa, divisor_bit_count + QUOTIENT_BIT_COUNT)
+        else {
+            return (exponent == 0).then_some(0.0);
+        };
         let quotient = (dividend / u128::from(divisor)) as u64;
         // The mantissa is odd, so a right shift drops a set bit.
         let is_inexact = shift > 0 || quotient.wrapping_mul(divisor) != dividend as u64;
-        let exponent = Some(i64::from(exponent) + shift).filter(|exponent| exponent.abs() < 950)?;
-        let magnitude = (quotient | u64::from(is_inexact)) as i64 as f64
-            * f64::from_bits(((exponent + 1023) as u64) << 52);
-        Some(if sign == Sign::Negative { -magnitude } else { magnitude })
+        let unit = get_signed_unit(mantissa, i64::from(exponent) + shift)?;
+        Some((quotient | u64::from(is_inexact)) as i64 as f64 * unit)
+    }
+
+    /// Returns two doubles whose sum has the first 106 bits of this value. Returns `None` unless it
+    /// is zero or far from the limits of a double.
+    #[inline]
+    pub fn split_into_doubles(&self) -> Option<[f64; 2]> {
+        const BIT_COUNT: u32 = f64::MANTISSA_DIGITS;
+        let (mantissa, exponent) = self.get_parts()?;
+        let Some((bits, shift)) = take_top_bits(mantissa, (2 * BIT_COUNT).into()) else {
+            return Some([0.0; 2]);
+        };
+        let unit = get_signed_unit(mantissa, i64::from(exponent) + shift)?;
+        let [high, low] =
+            [bits >> BIT_COUNT, bits % (1 << BIT_COUNT)].map(|part| part as i64 as f64 * unit);
+        Some([high * (1u64 << BIT_COUNT) as f64, low])
     }
 
     /// Rounds the exact quotient as [`Self::round`] does.
@@ -228,6 +235,28 @@ impl ExactFloat {
             Self::NotANumber => f64::NAN,
         }
     }
+}
+
+/// Shifts the magnitude of `mantissa` to the right, or for a negative shift to the left, so that it
+/// has `bit_count` bits, at most 128. Returns it and the shift, or `None` for zero.
+#[inline]
+fn take_top_bits(mantissa: &IBig, bit_count: i64) -> Option<(u128, i64)> {
+    const WORD_BITS: i64 = Word::BITS as i64;
+    let words = mantissa.as_sign_words().1;
+    let shift =
+        WORD_BITS * words.len() as i64 - i64::from(words.last()?.leading_zeros()) - bit_count;
+    let shifted_words = (0..).zip(words).map(|(index, &word)| match WORD_BITS * index - shift {
+        position @ 0.. => u128::from(word) << position,
+        position => u128::from(word).unbounded_shr(-position as u32),
+    });
+    Some((shifted_words.fold(0, |bits, word| bits | word), shift))
+}
+
+/// Returns `2^exponent` with the sign of `mantissa`, if 106-bit multiples of it are normal doubles.
+#[inline]
+fn get_signed_unit(mantissa: &IBig, exponent: i64) -> Option<f64> {
+    let sign_bit = u64::from(mantissa.sign() == Sign::Negative) << 63;
+    (exponent.abs() < 900).then(|| f64::from_bits(sign_bit | ((exponent + 1023) as u64) << 52))
 }
 
 impl Add for &ExactFloat {

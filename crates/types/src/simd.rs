@@ -138,6 +138,36 @@ pub fn gather_clamped<T: Copy, U: Copy>(
     })
 }
 
+/// Returns the entry of `values` at each of `indexes`, all of which are in bounds.
+pub fn take_indexes<T: Clone>(values: &[T], indexes: &[u32]) -> Vec<T> {
+    /// Consecutive indexes are copied together if they are at least this many on average.
+    const MIN_RUN_LENGTH: usize = 32;
+    let count = indexes.len();
+    if let [first, .., last] = *indexes
+        && (count - 1..count + count / MIN_RUN_LENGTH)
+            .contains(&(last.wrapping_sub(first) as usize))
+        && count >= MIN_RUN_LENGTH
+    {
+        let is_last =
+            map_pairs(indexes, &indexes[1..], |index, next| index.wrapping_add(1) != next);
+        let (mut output, mut start) = (Vec::with_capacity(count), 0);
+        for end in find_set_indexes(&is_last).into_iter().map(|row| row as usize + 1).chain([count])
+        {
+            output.extend_from_slice(&values[indexes[start] as usize..][..end - start]);
+            start = end;
+        }
+        return output;
+    }
+    let last_index = fold_slice(indexes, 0, u32::max) as usize;
+    assert!(
+        count == 0 || last_index < values.len(),
+        "index {last_index} exceeds {} values",
+        values.len()
+    );
+    // SAFETY: the assertion covers every index. A bounds check for each would prevent vectorization.
+    map_slice(indexes, move |index| unsafe { values.get_unchecked(index as usize) }.clone())
+}
+
 /// Whether `predicate` holds for any value. It has no early exit.
 #[inline]
 pub fn test_any<T: Copy>(values: &[T], predicate: impl Fn(T) -> bool) -> bool {
@@ -153,6 +183,21 @@ pub fn find_min_max(values: &[i64]) -> Option<(i64, i64)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn taken_values_match_their_indexes_in_and_between_runs() {
+        let values = Vec::from_iter((0..1000u32).map(|index| 3 * index));
+        let selections: [fn(u32) -> Option<u32>; 4] = [
+            Some,
+            |index| (index % 97 > 0).then_some(index),
+            |index| Some(if index % 100 == 50 { 7 } else { index }),
+            |index| (index % 3 == 0).then_some(999 - index),
+        ];
+        for select in selections {
+            let indexes = Vec::from_iter((0..1000).filter_map(select));
+            assert_eq!(take_indexes(&values, &indexes), map_slice(&indexes, |index| 3 * index));
+        }
+    }
 
     #[test]
     fn set_indexes_match_every_short_mask() {

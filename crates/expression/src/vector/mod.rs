@@ -4,6 +4,7 @@
 //! result: it returns `None` for an input that it does not handle, including any that might be an
 //! error, and the call is then evaluated for each distinct value or each row.
 
+mod approximation;
 mod arithmetic;
 mod array;
 mod cast;
@@ -180,6 +181,9 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
         }
         (Finalize(crate::Finalizer::Average), [Datum::Column(counts), sums]) => {
             finalize::compute_averages(counts, sums, call.result_type)?
+        }
+        (Finalize(finalizer), _) if *call.result_type == DataType::Double => {
+            return finalize::compute_statistics(call, finalizer, inputs);
         }
         (Cast, [Datum::Column(column)])
             if (call.get_argument_type(0), call.result_type)

@@ -1,8 +1,10 @@
 //! Aggregates from exact sums. The numeric results are PostgreSQL's.
 
 use cutwise_expression::Finalizer::{self, *};
-use cutwise_expression::{Expr, Function, Resolver, evaluate_constant};
-use cutwise_types::{DataType, format_value};
+use cutwise_expression::{ColumnId, Expr, Function, Resolver, evaluate, evaluate_constant};
+use cutwise_types::{Batch, DataType, ExactFloat, Value, format_value};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// `points` are pairs of `x` and `y`.
 fn compute_aggregate(finalizer: Finalizer, points: &[[&str; 2]], result_type: DataType) -> String {
@@ -89,5 +91,47 @@ fn float_average_handles_overflowing_sums_and_infinities() {
             compute_aggregate(Average, &values.map(|value| [value, "0"]), DataType::Double),
             expected
         );
+    }
+}
+
+/// A constant is finalized in arbitrary precision, and a column in doubles where those suffice.
+#[test]
+fn float_statistics_of_columns_equal_those_of_constants() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let draw_sums = |_| {
+        let [scale, offset] =
+            [-170..170, 0..60].map(|exponents| 2f64.powi(rng.random_range(exponents)));
+        let (count, spread) = (rng.random_range(1..7), [0, 3, 1i64 << 50][rng.random_range(0..3)]);
+        let mut sums = [ExactFloat::ZERO; 5];
+        for _ in 0..count {
+            let [x, y] = [offset, 0.1].map(|offset| {
+                ExactFloat::from((offset + rng.random_range(-spread..=spread) as f64 / 7.0) * scale)
+            });
+            let terms = [x.clone(), y.clone(), &x * &y, &x * &x, &y * &y];
+            sums = std::array::from_fn(|index| &sums[index] + &terms[index]);
+        }
+        Vec::from_iter([Value::Integer(count)].into_iter().chain(sums.map(Value::ExactFloat)))
+    };
+    let rows = Vec::from_iter((0..3000).map(draw_sums));
+    let (batch, columns) = (Batch::from_rows(6, &rows), [0, 1, 2, 3, 4, 5].map(ColumnId));
+    let cases: [(_, &[usize]); 6] = [
+        (Average, &[0, 1]),
+        (VariancePopulation, &[0, 1, 4]),
+        (StddevSample, &[0, 1, 4]),
+        (CovarianceSample, &[0, 1, 2, 3]),
+        (RegressionSlope, &[0, 1, 2, 3, 4, 5]),
+        (Correlation, &[0, 1, 2, 3, 4, 5]),
+    ];
+    for (finalizer, indexes) in cases {
+        let build_call = |build_argument: &dyn Fn(usize, DataType) -> Expr| {
+            let get_type = |index| if index == 0 { DataType::BigInt } else { DataType::ExactFloat };
+            let arguments = indexes.iter().map(|&index| build_argument(index, get_type(index)));
+            Expr::call(Function::Finalize(finalizer), arguments.collect(), DataType::Double)
+        };
+        let call = build_call(&|index, data_type| Expr::column(columns[index], data_type));
+        for (row, actual) in rows.iter().zip(evaluate(&call, &columns, &batch).unwrap().iter()) {
+            let call = build_call(&|index, data_type| Expr::literal(row[index].clone(), data_type));
+            assert_eq!(actual, evaluate_constant(&call).unwrap(), "{finalizer:?} of {row:?}");
+        }
     }
 }

@@ -3,6 +3,7 @@
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Column, ColumnData, DataType};
 
+use super::row_mask::merge_masks;
 use super::words::{Adder, WordTable};
 
 pub(super) struct Counter {
@@ -15,14 +16,23 @@ impl Counter {
         Self { row_word, null_word: None }
     }
 
-    pub fn add_rows(&self, adder: &mut Adder<'_>) {
-        adder.count_rows(self.row_word);
+    /// Counters that share their rows have the same `is_skipped`.
+    pub fn add_rows(&self, adder: &mut Adder<'_>, is_skipped: Option<&[bool]>) {
+        if !adder.has_term(self.row_word) {
+            adder.count_rows(self.row_word, is_skipped);
+        }
     }
 
-    /// Subtracts the rows that `nulls` marks.
-    pub fn add_nulls(&mut self, adder: &mut Adder<'_>, nulls: &[bool]) {
+    /// Subtracts each row that `nulls` marks, unless it `is_skipped`.
+    pub fn add_nulls(
+        &mut self,
+        adder: &mut Adder<'_>,
+        nulls: &[bool],
+        is_skipped: Option<&[bool]>,
+    ) {
         let word = *self.null_word.get_or_insert_with(|| adder.table.allocate_word());
-        adder.add_integers(word, 1, map_slice(nulls, i64::from));
+        let has_value = map_slice(nulls, |is_null| !is_null);
+        adder.count_rows(word, merge_masks(Some(&has_value), is_skipped).as_deref());
     }
 
     pub fn finish(&self, table: &WordTable, data_type: &DataType) -> Column {

@@ -8,12 +8,16 @@ use cutwise_types::{Column, ColumnData, Text, Value, compare_floats};
 
 use crate::keys::{ABSENT, compare_representations};
 
+/// With fewer rows for each group, so many change an extremum that a branch would be mispredicted.
+const MIN_ROWS_PER_SETTLED_GROUP: usize = 256;
+
 pub(super) struct ExtremumAccumulator {
     /// `Less` for the minimum and `Greater` for the maximum.
     direction: Ordering,
     /// Has the fixed-width representation of the input while that stays the same.
     extrema: ColumnData,
     is_empty: Vec<bool>,
+    row_count: usize,
     /// The size of the generic values that have been stored, less that of the replaced ones.
     value_bytes: usize,
     compared_texts: ComparedTexts,
@@ -52,6 +56,7 @@ impl ExtremumAccumulator {
             direction,
             extrema: ColumnData::Generic(Vec::new()),
             is_empty: Vec::new(),
+            row_count: 0,
             compared_texts: ComparedTexts::default(),
             value_bytes: 0,
         }
@@ -69,6 +74,9 @@ impl ExtremumAccumulator {
             self.extrema = values.slice(0..0).data;
         }
         let direction = self.direction;
+        self.row_count += groups.len();
+        let changes_often =
+            group_count > 1 && self.row_count < MIN_ROWS_PER_SETTLED_GROUP * group_count;
         let mut update = Update { groups, group_count, is_empty: &mut self.is_empty };
         match (&mut self.extrema, &values.data) {
             (Decimal { scale, .. }, Decimal { scale: new_scale, .. }) if scale != new_scale => {
@@ -83,6 +91,12 @@ impl ExtremumAccumulator {
             | (Interval { lengths: extrema, .. }, Interval { lengths: values, .. })
             | (Decimal { mantissas: extrema, .. }, Decimal { mantissas: values, .. }) => {
                 match direction {
+                    Ordering::Less if changes_often => {
+                        update.apply(extrema, values, i64::MAX, |_, _| false, i64::min)
+                    }
+                    _ if changes_often => {
+                        update.apply(extrema, values, i64::MIN, |_, _| false, i64::max)
+                    }
                     Ordering::Less => {
                         update.apply(extrema, values, i64::MAX, |old, new| new > old, i64::min)
                     }
@@ -93,6 +107,24 @@ impl ExtremumAccumulator {
                 Ordering::Less => update.apply(extrema, values, true, |old, _| !old, bool::min),
                 _ => update.apply(extrema, values, false, |old, _| old, bool::max),
             },
+            (Float(extrema), Float(values))
+                if changes_often && !test_any(values, |value| value.is_nan() | (value == 0.0)) =>
+            {
+                let select_less = |old: f64, new| if old <= new { old } else { new };
+                let select_greater = |old: f64, new| if new > old { new } else { old };
+                match direction {
+                    Ordering::Less => {
+                        update.apply(extrema, values, f64::NAN, |_, _| false, select_less)
+                    }
+                    _ => update.apply(
+                        extrema,
+                        values,
+                        f64::NEG_INFINITY,
+                        |_, _| false,
+                        select_greater,
+                    ),
+                }
+            }
             (Float(extrema), Float(values)) => {
                 let identity = if direction.is_lt() { f64::NAN } else { f64::NEG_INFINITY };
                 let sign = f64::from(direction as i8);

@@ -6,13 +6,15 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use cutwise_algebra::{AggregateCall, AggregateFunction};
-use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
+use cutwise_expression::{ColumnId, Expr, Function};
+use cutwise_types::simd::test_any;
 use cutwise_types::{Batch, Column, Result};
 
 use super::Aggregator;
 use super::count::Counter;
 use super::extremum::ExtremumAccumulator;
 use super::ordered::{OrderedAccumulator, append_groups, list_inputs, remove_groups};
+use super::row_mask::{list_remaining_rows, mask_failing_rows, should_mask};
 use super::shared::SharedExpressions;
 use super::sum::SumAccumulator;
 use super::sum_evaluator::SumEvaluator;
@@ -113,22 +115,32 @@ impl<'a> GroupStates<'a> {
         let mut adder = Adder::new(&mut self.words, groups, group_count);
         let mut states = self.states.iter_mut();
         for calls in calls.chunk_by(|left, right| left.filter == right.filter) {
-            let mut add_rows = |adder: &mut Adder<'_>, chunk: &Batch| {
-                let mut pairs = calls.iter().zip(&mut states);
-                pairs.try_for_each(|(call, state)| {
-                    state.accumulator.add_rows(call, adder, columns, chunk)
-                })
-            };
+            let mut add_rows =
+                |adder: &mut Adder<'_>, chunk: &Batch, is_skipped: Option<&[bool]>| {
+                    calls.iter().zip(&mut states).try_for_each(|(call, state)| {
+                        state.accumulator.add_rows(call, adder, columns, chunk, is_skipped)
+                    })
+                };
             let filter =
                 calls[0].filter.as_ref().filter(|filter| !passes_all_rows(filter, columns, &chunk));
-            match filter.map(|filter| evaluate_predicate(filter, columns, &chunk)).transpose()? {
-                Some(rows) if rows.len() < groups.len() => {
+            let is_skipped = filter
+                .map(|filter| mask_failing_rows(filter, columns, &chunk, None))
+                .transpose()?;
+            match is_skipped.filter(|flags| test_any(flags, |is_skipped| is_skipped)) {
+                Some(is_skipped)
+                    if !calls.iter().copied().all(adds_to_words)
+                        || !should_mask(
+                            calls.iter().flat_map(|call| &call.arguments),
+                            &is_skipped,
+                        ) =>
+                {
+                    let rows = list_remaining_rows(&is_skipped);
                     let groups = take_indexes(groups, &rows);
                     let mut adder = adder.select_rows(&groups);
-                    add_rows(&mut adder, &chunk.take(&rows))?;
+                    add_rows(&mut adder, &chunk.take(&rows), None)?;
                     adder.finish();
                 }
-                _ => add_rows(&mut adder, &chunk)?,
+                is_skipped => add_rows(&mut adder, &chunk, is_skipped.as_deref())?,
             }
         }
         adder.finish();
@@ -181,20 +193,27 @@ impl<'a> Accumulator<'a> {
         }
     }
 
-    /// `chunk` has the rows that pass the filter of `call`.
+    /// The rows of `chunk` pass the filter of `call`, apart from those that `is_skipped` marks. Only a
+    /// call that [`adds_to_words`] has such rows.
     fn add_rows(
         &mut self,
         call: &AggregateCall,
         adder: &mut Adder<'_>,
         columns: &[ColumnId],
         chunk: &Batch,
+        is_skipped: Option<&[bool]>,
     ) -> Result<()> {
         let Self::Sum(sums, counter) = self else {
-            return self.add_inputs(call, adder, evaluate_all(list_inputs(call), columns, chunk)?);
+            return self.add_inputs(
+                call,
+                adder,
+                evaluate_all(list_inputs(call), columns, chunk)?,
+                is_skipped,
+            );
         };
-        counter.as_ref().inspect(|counter| counter.add_rows(adder));
+        counter.as_ref().inspect(|counter| counter.add_rows(adder, is_skipped));
         let mut evaluator = SumEvaluator { sums, counter: counter.as_mut(), columns };
-        evaluator.add_expression(&call.arguments[0], adder, chunk)
+        evaluator.add_expression(&call.arguments[0], adder, chunk, is_skipped)
     }
 
     /// `inputs` has the values of [`list_inputs`].
@@ -203,6 +222,7 @@ impl<'a> Accumulator<'a> {
         call: &AggregateCall,
         adder: &mut Adder<'_>,
         inputs: Batch,
+        is_skipped: Option<&[bool]>,
     ) -> Result<()> {
         let (groups, group_count) = (adder.groups, adder.group_count);
         let remove_nulls = |inputs: Batch| {
@@ -215,13 +235,15 @@ impl<'a> Accumulator<'a> {
         match self {
             _ if inputs.is_empty() => {}
             Self::Count(counter) => {
-                counter.add_rows(adder);
+                counter.add_rows(adder, is_skipped);
                 if let Some(nulls) = inputs.columns.first().and_then(|column| column.nulls.as_ref())
                 {
-                    counter.add_nulls(adder, nulls);
+                    counter.add_nulls(adder, nulls, is_skipped);
                 }
             }
-            Self::Sum(sums, _) => sums.add_values(adder, &inputs.columns[0])?,
+            Self::Sum(sums, _) => {
+                sums.add_values(adder, &inputs.columns[0], inputs.columns[0].nulls.as_deref())?
+            }
             Self::Extremum(extrema) => match remove_nulls(inputs) {
                 (groups, _) if groups.is_empty() => {}
                 (groups, inputs) => extrema.add_values(&groups, group_count, &inputs.columns[0]),
@@ -270,12 +292,16 @@ fn aggregate_tuples(
     let _ = tuples.finish(&mut |mut inputs| {
         let groups = remove_groups(&mut inputs);
         let mut adder = Adder::new(&mut words, &groups, group_count);
-        accumulator.add_inputs(call, &mut adder, inputs)?;
+        accumulator.add_inputs(call, &mut adder, inputs, None)?;
         adder.finish();
         Ok(Flow::Continue(()))
     })?;
     words.resize_groups(group_count);
     accumulator.finish(&[call], &words, group_count)
+}
+
+fn adds_to_words(call: &AggregateCall) -> bool {
+    matches!(call.function, AggregateFunction::Count | AggregateFunction::Sum) && !call.is_distinct
 }
 
 fn has_distinct_inputs(call: &AggregateCall) -> bool {

@@ -8,14 +8,16 @@ use std::sync::Arc;
 
 use cutwise_types::simd::{fold_slice, map_pairs, map_slice};
 use cutwise_types::{
-    Column, ColumnData, DataType, ExactFloat, LIMB_BIT_COUNT, Numeric, Quotients, Result, Value,
-    compute_power_of_ten, find_set_indexes,
+    Column, ColumnData, DataType, ExactFloat, Interval, LIMB_BIT_COUNT, Numeric, Quotients, Result,
+    Value, compute_power_of_ten, find_set_indexes,
 };
 use dashu_int::IBig;
 
 use super::exact_sum::ExactSum;
+use super::group_scales::GroupScales;
 use super::limbs::{BitRange, MAX_LIMB, Window, extract_limb, split_floats};
-use super::words::{Adder, WordTable};
+use super::row_mask::merge_masks;
+use super::words::{Adder, WordTable, write_pairs};
 use crate::relation::replace_nulls;
 use crate::stream::CHUNK_ROW_COUNT;
 
@@ -32,6 +34,8 @@ pub(super) struct SumAccumulator {
     scales: GroupScales,
     /// The arbitrary-precision part of each group's sum. It is empty for most queries.
     remainders: Vec<ExactSum>,
+    /// The sums of the days and of the microseconds of intervals without months.
+    interval_parts: Option<Box<[Self; 2]>>,
 }
 
 /// `word` counts multiples of `2^exponent / 10^scale`.
@@ -44,16 +48,38 @@ struct Limb {
 impl SumAccumulator {
     /// Excludes the words.
     pub fn estimate_bytes(&self) -> usize {
-        size_of_val(self.scales.levels.as_slice()) + size_of_val(self.remainders.as_slice())
+        let parts =
+            self.interval_parts.iter().flat_map(|parts| parts.iter().map(Self::estimate_bytes));
+        self.scales.estimate_bytes()
+            + size_of_val(self.remainders.as_slice())
+            + parts.sum::<usize>()
     }
 
-    pub fn add_values(&mut self, adder: &mut Adder<'_>, values: &Arc<Column>) -> Result<()> {
-        let nulls = values.nulls.as_deref();
+    /// Skips the rows in `nulls`, which include those that are NULL.
+    pub fn add_values(
+        &mut self,
+        adder: &mut Adder<'_>,
+        values: &Arc<Column>,
+        nulls: Option<&[bool]>,
+    ) -> Result<()> {
         let values = match &values.data {
             ColumnData::Integer(_) | ColumnData::Decimal { .. }
-                if self.try_add_decimals(adder, values) =>
+                if self.try_add_decimals(adder, values, nulls) =>
             {
                 return Ok(());
+            }
+            ColumnData::Interval { has_days, lengths } => {
+                let has_days = *has_days;
+                let intervals =
+                    map_slice(lengths, move |length| Interval::from_length(length, has_days));
+                let parts = [
+                    map_slice(&intervals, |interval| interval.days.into()),
+                    map_slice(&intervals, |interval| interval.microseconds),
+                ];
+                let mut sums = self.interval_parts.get_or_insert_default().iter_mut().zip(parts);
+                return sums.try_for_each(|(sums, part)| {
+                    sums.add_values(adder, &Arc::new(ColumnData::Integer(part).into()), nulls)
+                });
             }
             ColumnData::Float(_) => return self.add_floats(adder, vec![values.clone()], nulls),
             ColumnData::Generic(values) => Cow::Borrowed(values),
@@ -157,17 +183,31 @@ impl SumAccumulator {
         group_count: usize,
         data_type: &DataType,
     ) -> Result<Column> {
-        self.scales.levels.resize(group_count, 0);
+        for (field, sums) in
+            (1..).zip(self.interval_parts.take().into_iter().flat_map(|parts| *parts))
+        {
+            let totals = sums.finish(table, group_count, &DataType::Numeric(None))?;
+            for (group, total) in (0..).zip(totals.iter()) {
+                if let Some(total) = total.as_numeric().and_then(Numeric::to_small) {
+                    let fields =
+                        std::array::from_fn(
+                            |index| if index == field { total.mantissa } else { 0 },
+                        );
+                    self.add_remainder(group, ExactSum::Interval(Box::new(fields)))?;
+                }
+            }
+        }
+        let levels = self.scales.into_levels(table, group_count);
         if let ([Limb { scale, exponent: 0, word }], []) = (&self.limbs[..], &self.remainders[..])
             && matches!((data_type, scale), (DataType::BigInt, 0) | (DataType::Numeric(_), _))
-            && self.scales.levels.iter().all(|&level| level == 0 || level == scale + 1)
+            && levels.iter().all(|&level| level == 0 || level == scale + 1)
             && let Some(mantissas) = table.list_totals(*word)
         {
             let data = match data_type {
                 DataType::BigInt => ColumnData::Integer(mantissas),
                 _ => ColumnData::Decimal { scale: *scale, mantissas },
             };
-            return Ok(Column::new(data, Some(map_slice(&self.scales.levels, |level| level == 0))));
+            return Ok(Column::new(data, Some(map_slice(&levels, |level| level == 0))));
         }
         let is_float = *data_type == DataType::ExactFloat;
         let min_exponent = self.limbs.iter().map(|limb| limb.exponent).min().filter(|_| is_float);
@@ -205,35 +245,47 @@ impl SumAccumulator {
             sum.into_value(data_type)
         };
         let mut values = Vec::with_capacity(group_count);
-        for entry in self.scales.levels.iter().enumerate() {
+        for entry in levels.iter().enumerate() {
             values.push(compute_sum(entry)?);
         }
         Ok(Column::from_values(values))
     }
 
     /// Returns false, and adds nothing, if the scale gets no word.
-    fn try_add_decimals(&mut self, adder: &mut Adder<'_>, values: &Arc<Column>) -> bool {
+    fn try_add_decimals(
+        &mut self,
+        adder: &mut Adder<'_>,
+        values: &Arc<Column>,
+        nulls: Option<&[bool]>,
+    ) -> bool {
         let (mantissas, scale) = get_decimals(values);
         if !self.accepts_scale(scale) {
             return false;
         }
-        self.scales.mark_rows(adder, scale + 1, values.nulls.as_deref());
+        self.scales.mark_rows(adder, scale + 1, nulls);
         let max_addend = bound_magnitudes(mantissas);
         if max_addend > MAX_LIMB {
-            let nulls = values.nulls.as_deref();
             let cleared = nulls.map(|nulls| replace_nulls(mantissas, nulls, 0));
             let mantissas = cleared.as_deref().unwrap_or(mantissas);
             let high = map_slice(mantissas, |mantissa| mantissa >> LIMB_BIT_COUNT);
             let low = map_slice(mantissas, |mantissa| mantissa & (MAX_LIMB as i64 - 1));
             self.add_limb(adder, scale, LIMB_BIT_COUNT, high);
             self.add_limb(adder, scale, 0, low);
-        } else if let Some(nulls) = &values.nulls {
-            let word = self.get_word(adder.table, scale, 0);
-            adder.add_integers(word, max_addend, replace_nulls(mantissas, nulls, 0));
-        } else {
+        } else if max_addend > 0 {
             let (word, values) = (self.get_word(adder.table, scale, 0), values.clone());
+            let nulls = nulls.map(<[bool]>::to_vec);
             adder.add_term(vec![word], max_addend, move |rows, blocks| {
-                blocks[0][..rows.len()].copy_from_slice(&get_decimals(&values).0[rows]);
+                let mantissas = &get_decimals(&values).0[rows.clone()];
+                match &nulls {
+                    Some(nulls) => {
+                        write_pairs(&mut blocks[0], mantissas, &nulls[rows], |mantissa, is_null| {
+                            if is_null { 0 } else { mantissa }
+                        })
+                    }
+                    None => {
+                        write_pairs(&mut blocks[0], mantissas, mantissas, |mantissa, _| mantissa)
+                    }
+                }
             });
         }
         true
@@ -295,7 +347,7 @@ impl SumAccumulator {
     /// of the others. Returns the range of those, and whether each row was outside.
     fn add_outliers(
         &mut self,
-        adder: &Adder<'_>,
+        adder: &mut Adder<'_>,
         ranges: &[BitRange],
         nulls: Option<&[bool]>,
         get_value: impl Fn(usize) -> ExactFloat,
@@ -311,9 +363,7 @@ impl SumAccumulator {
             self.outlier_count += usize::from(ranges[row].is_ordinary());
             self.add_remainder(adder.groups[row], ExactSum::Float(get_value(row)))?;
         }
-        let is_skipped =
-            nulls.map(|nulls| map_pairs(nulls, &is_outlier, |left, right| left | right));
-        self.scales.mark_rows(adder, 1, Some(is_skipped.as_ref().unwrap_or(&is_outlier)));
+        self.scales.mark_rows(adder, 1, merge_masks(nulls, Some(&is_outlier)).as_deref());
         let others = ranges.iter().zip(&is_outlier).filter(|(_, is_outlier)| !**is_outlier);
         Ok((others.fold(BitRange::ZERO, |union, (&range, _)| union.unite(range)), is_outlier))
     }
@@ -357,52 +407,6 @@ impl SumAccumulator {
             self.remainders.resize(group as usize + 1, ExactSum::Empty);
         }
         self.remainders[group as usize].merge(&addend)
-    }
-}
-
-/// The greatest scale among the values in each group's words.
-#[derive(Default)]
-struct GroupScales {
-    /// The scale plus one, or zero for a group without a value.
-    levels: Vec<u16>,
-    max_level: u16,
-    /// Every earlier group has `max_level`.
-    first_lower_group: usize,
-}
-
-impl GroupScales {
-    /// Raises the group of each row to `level`, unless the row `is_skipped`.
-    fn mark_rows(&mut self, adder: &Adder<'_>, level: u16, is_skipped: Option<&[bool]>) {
-        match is_skipped {
-            None => self.mark_levels(adder, level, std::iter::repeat(level)),
-            Some(flags) => {
-                self.mark_levels(adder, level, flags.iter().map(|&flag| level * u16::from(!flag)))
-            }
-        }
-    }
-
-    /// `row_levels` are at most `max_level`. Does no work for a row once all groups have that.
-    fn mark_levels(
-        &mut self,
-        adder: &Adder<'_>,
-        max_level: u16,
-        row_levels: impl Iterator<Item = u16>,
-    ) {
-        if max_level > self.max_level {
-            (self.max_level, self.first_lower_group) = (max_level, 0);
-        }
-        if self.first_lower_group < adder.group_count {
-            self.levels.resize(adder.group_count, 0);
-            let levels = self.levels.as_mut_slice();
-            for (&group, row_level) in adder.groups.iter().zip(row_levels) {
-                if levels[group as usize] < row_level {
-                    levels[group as usize] = row_level;
-                }
-            }
-            let later_levels = levels[self.first_lower_group..].iter();
-            self.first_lower_group +=
-                later_levels.take_while(|&&level| level == self.max_level).count();
-        }
     }
 }
 

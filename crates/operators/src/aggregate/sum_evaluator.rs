@@ -6,14 +6,14 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use cutwise_expression::{ColumnId, Expr, Function, evaluate, evaluate_predicate};
+use cutwise_expression::{ColumnId, Expr, Function, evaluate};
 use cutwise_types::simd::{map_pairs, map_slice, test_any};
 use cutwise_types::{
-    Batch, Column, ColumnData, DataType, Result, divide_decimals, find_set_indexes,
-    is_negative_zero,
+    Batch, Column, ColumnData, DataType, Result, Value, divide_decimals, is_negative_zero,
 };
 
 use super::count::Counter;
+use super::row_mask::{list_remaining_rows, mask_failing_rows, merge_masks, should_mask};
 use super::sum::SumAccumulator;
 use super::words::Adder;
 use crate::relation::{evaluate_all, replace_nulls, take_indexes};
@@ -26,41 +26,52 @@ pub(super) struct SumEvaluator<'a> {
 }
 
 impl SumEvaluator<'_> {
+    /// With `is_skipped`, `expr` must satisfy [`should_mask`].
     pub fn add_expression(
         &mut self,
         expr: &Expr,
         adder: &mut Adder<'_>,
         chunk: &Batch,
+        is_skipped: Option<&[bool]>,
     ) -> Result<()> {
         let is_exact = *expr.get_type() == DataType::ExactFloat;
         let is_numeric = matches!(expr.get_type(), DataType::Numeric(_));
-        match expr.as_call() {
+        match (expr.as_call(), is_skipped) {
             _ if chunk.is_empty() => Ok(()),
-            Some((Function::Case, arguments)) => self.add_branches(arguments, adder, chunk),
-            Some((Function::Cast, [source])) if is_exact && source.get_type().is_float() => {
-                self.add_expression(source, adder, chunk)
+            (Some((Function::Case, arguments)), None) => self.add_branches(arguments, adder, chunk),
+            (Some((Function::Cast, [source])), _) if is_exact && source.get_type().is_float() => {
+                self.add_expression(source, adder, chunk, is_skipped)
             }
-            Some((Function::Multiply, factors))
-                if is_exact && self.try_add_product(factors, adder, chunk)? =>
+            (Some((Function::Multiply, factors)), _)
+                if is_exact && self.try_add_product(factors, adder, chunk, is_skipped)? =>
             {
                 Ok(())
             }
-            Some((Function::Divide, operands))
+            (Some((Function::Divide, operands)), None)
                 if is_numeric && self.try_add_quotient(operands, adder, chunk)? =>
             {
                 Ok(())
             }
             _ => {
                 let values = evaluate(expr, self.columns, chunk)?;
-                self.add_nulls(adder, values.nulls.as_deref());
-                self.sums.add_values(adder, &values)
+                self.add_nulls(adder, values.nulls.as_deref(), is_skipped);
+                self.sums.add_values(
+                    adder,
+                    &values,
+                    merge_masks(values.nulls.as_deref(), is_skipped).as_deref(),
+                )
             }
         }
     }
 
-    fn add_nulls(&mut self, adder: &mut Adder<'_>, nulls: Option<&[bool]>) {
+    fn add_nulls(
+        &mut self,
+        adder: &mut Adder<'_>,
+        nulls: Option<&[bool]>,
+        is_skipped: Option<&[bool]>,
+    ) {
         if let (Some(counter), Some(nulls)) = (&mut self.counter, nulls) {
-            counter.add_nulls(adder, nulls);
+            counter.add_nulls(adder, nulls, is_skipped);
         }
     }
 
@@ -70,34 +81,42 @@ impl SumEvaluator<'_> {
         adder: &mut Adder<'_>,
         chunk: &Batch,
     ) -> Result<()> {
-        let (mut groups, mut chunk) = (Cow::Borrowed(adder.groups), Cow::Borrowed(chunk));
         let (branches, default) = arguments.as_chunks();
-        for [condition, result] in branches {
-            let rows = evaluate_predicate(condition, self.columns, &chunk)?;
-            self.add_branch(
-                result,
-                adder.select_rows(&take_indexes(&groups, &rows)),
-                &chunk.take(&rows),
+        let mut is_decided = vec![false; chunk.row_count];
+        for (index, [condition, result]) in branches.iter().enumerate() {
+            let is_skipped = mask_failing_rows(
+                condition,
+                self.columns,
+                chunk,
+                (index > 0).then_some(&is_decided[..]),
             )?;
-            let mut is_remaining = vec![true; groups.len()];
-            rows.iter().for_each(|&row| is_remaining[row as usize] = false);
-            let rows = find_set_indexes(&is_remaining);
-            (groups, chunk) = (take_indexes(&groups, &rows).into(), Cow::Owned(chunk.take(&rows)));
+            self.add_branch(result, adder, chunk, &is_skipped)?;
+            is_decided = map_pairs(&is_decided, &is_skipped, |is_decided, is_skipped| {
+                is_decided | !is_skipped
+            });
         }
-        let mut adder = adder.select_rows(&groups);
-        match default
-            .first()
-            .filter(|result| !result.as_literal().is_some_and(|value| value.is_null()))
-        {
-            Some(result) => self.add_expression(result, &mut adder, &chunk)?,
-            None => self.add_nulls(&mut adder, Some(&vec![true; groups.len()])),
-        }
-        adder.finish();
-        Ok(())
+        let null = Expr::null(DataType::BigInt);
+        self.add_branch(default.first().unwrap_or(&null), adder, chunk, &is_decided)
     }
 
-    fn add_branch(&mut self, expr: &Expr, mut adder: Adder<'_>, chunk: &Batch) -> Result<()> {
-        self.add_expression(expr, &mut adder, chunk).map(|()| adder.finish())
+    fn add_branch(
+        &mut self,
+        expr: &Expr,
+        adder: &mut Adder<'_>,
+        chunk: &Batch,
+        is_skipped: &[bool],
+    ) -> Result<()> {
+        if expr.as_literal().is_some_and(Value::is_null) {
+            self.add_nulls(adder, Some(&vec![true; chunk.row_count]), Some(is_skipped));
+            return Ok(());
+        }
+        if should_mask([expr].into_iter(), is_skipped) {
+            return self.add_expression(expr, adder, chunk, Some(is_skipped));
+        }
+        let rows = list_remaining_rows(is_skipped);
+        let groups = take_indexes(adder.groups, &rows);
+        let mut adder = adder.select_rows(&groups);
+        self.add_expression(expr, &mut adder, &chunk.take(&rows), None).map(|()| adder.finish())
     }
 
     /// Returns false, and adds nothing, unless the product is one of two doubles or counts.
@@ -106,6 +125,7 @@ impl SumEvaluator<'_> {
         factors: &[Expr],
         adder: &mut Adder<'_>,
         chunk: &Batch,
+        is_skipped: Option<&[bool]>,
     ) -> Result<bool> {
         if factors.iter().any(|factor| *factor.get_type() == DataType::ExactFloat) {
             return Ok(false);
@@ -115,8 +135,10 @@ impl SumEvaluator<'_> {
         let doubles = factors.columns.iter().map(|factor| convert_to_doubles(factor, has_count));
         let Some(doubles) = doubles.collect() else { return Ok(false) };
         let nulls = merge_nulls(&factors);
-        self.add_nulls(adder, nulls.as_deref());
-        self.sums.add_floats(adder, doubles, nulls.as_deref()).map(|()| true)
+        self.add_nulls(adder, nulls.as_deref(), is_skipped);
+        self.sums
+            .add_floats(adder, doubles, merge_masks(nulls.as_deref(), is_skipped).as_deref())
+            .map(|()| true)
     }
 
     /// Returns false, and adds nothing, unless the operands are short decimals and no divisor is zero.
@@ -141,19 +163,14 @@ impl SumEvaluator<'_> {
             .is_some_and(|quotients| {
                 self.sums.try_add_quotients(adder, quotients, nulls.as_deref())
             });
-        self.add_nulls(adder, nulls.as_deref().filter(|_| is_added));
+        self.add_nulls(adder, nulls.as_deref().filter(|_| is_added), None);
         Ok(is_added)
     }
 }
 
 /// Marks the rows in which one of the two `operands` is NULL.
 fn merge_nulls(operands: &Batch) -> Option<Cow<'_, [bool]>> {
-    match [0, 1].map(|index| operands.columns[index].nulls.as_deref()) {
-        [Some(left), Some(right)] => {
-            Some(map_pairs(left, right, |left, right| left | right).into())
-        }
-        [left, right] => left.or(right).map(Cow::Borrowed),
-    }
+    merge_masks(operands.columns[0].nulls.as_deref(), operands.columns[1].nulls.as_deref())
 }
 
 /// Returns `None` unless the conversion is exact. If the product `has_count`, that also excludes

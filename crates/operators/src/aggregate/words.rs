@@ -7,9 +7,9 @@
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
-use cutwise_types::find_set_indexes;
-use cutwise_types::simd::{fold_slice, map_pairs, run_vectorized};
+use cutwise_types::simd::{fold_slice, run_vectorized};
 
+use crate::relation::find_long_runs;
 use crate::stream::CHUNK_ROW_COUNT;
 
 /// The addends of this many rows stay in the L1 cache. A power of two would map them to few sets.
@@ -19,8 +19,6 @@ pub(super) const MAX_ADDEND: u64 = 1 << 47;
 const CARRY_THRESHOLD: u64 = 1 << 61;
 /// The most words that one loop updates. The compiler transposes more addends slowly.
 const MAX_PASS_WIDTH: usize = 4;
-/// Runs of one group are summed in vector registers if they have this mean length.
-const MIN_RUN_LENGTH: usize = 24;
 /// With few groups, each addition would wait for an earlier one's store. So each group then has
 /// this many copies of its words, which the rows use in turn.
 const LANE_COUNT: usize = 4;
@@ -147,16 +145,22 @@ impl<'a> Adder<'a> {
         });
     }
 
-    /// Adds one for each row to `word`, once however often it is called.
-    pub fn count_rows(&mut self, word: usize) {
-        if !self.terms.iter().any(|term| term.words == [word]) {
-            self.add_term(vec![word], 1, |rows, blocks| {
-                // Only this term writes to its block.
-                if rows.start == 0 {
-                    blocks[0].fill(1);
-                }
-            });
-        }
+    /// Adds one to `word` for each row, unless it `is_skipped`.
+    pub fn count_rows(&mut self, word: usize, is_skipped: Option<&[bool]>) {
+        let is_skipped = is_skipped.map(<[bool]>::to_vec);
+        self.add_term(vec![word], 1, move |rows, blocks| match &is_skipped {
+            Some(flags) => {
+                let flags = &flags[rows];
+                write_pairs(&mut blocks[0], flags, flags, |is_skipped, _| (!is_skipped).into());
+            }
+            // Only this term writes to its block.
+            None if rows.start == 0 => blocks[0].fill(1),
+            None => {}
+        });
+    }
+
+    pub fn has_term(&self, word: usize) -> bool {
+        self.terms.iter().any(|term| term.words.contains(&word))
     }
 
     pub fn finish(mut self) {
@@ -189,6 +193,24 @@ impl<'a> Adder<'a> {
     }
 }
 
+/// Writes `combine(left[row], right[row])` to the start of `block`.
+#[inline]
+pub(super) fn write_pairs<L: Copy, R: Copy>(
+    block: &mut Block,
+    left: &[L],
+    right: &[R],
+    combine: impl Fn(L, R) -> i64,
+) {
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            for ((addend, &left), &right) in block.iter_mut().zip(left).zip(right) {
+                *addend = combine(left, right);
+            }
+        },
+    );
+}
+
 /// Adds the blocks of one chunk by the method that suits its groups.
 struct ChunkWriter<'a> {
     groups: &'a [u32],
@@ -199,7 +221,7 @@ struct ChunkWriter<'a> {
 
 enum Method {
     Scatter,
-    /// The last row of each run of one group, from the current run on, in descending order.
+    /// The end of each run of one group, from the current run on, in descending order.
     Runs(Vec<u32>),
     /// `lanes` has each row's index into `values`, a table whose first group is `first_group`.
     Lanes {
@@ -215,9 +237,10 @@ impl<'a> ChunkWriter<'a> {
         let (first_group, last_group) = fold_slice(groups, (u32::MAX, 0), widen_range);
         let lane_count = LANE_COUNT * ((last_group - first_group) as usize + 1);
         let method = if first_group == last_group {
-            Method::Runs(vec![groups.len() as u32 - 1])
-        } else if let Some(last_rows) = find_long_runs(groups) {
-            Method::Runs(last_rows)
+            Method::Runs(vec![groups.len() as u32])
+        } else if let Some(mut ends) = find_long_runs(groups) {
+            ends.reverse();
+            Method::Runs(ends)
         } else if MIN_ROWS_PER_LANE * lane_count <= groups.len() {
             let select_lane = |(row, &group): (u32, _)| {
                 (group - first_group) * LANE_COUNT as u32 + row % LANE_COUNT as u32
@@ -244,11 +267,12 @@ impl<'a> ChunkWriter<'a> {
             Method::Lanes { lanes, values, .. } => {
                 scatter_blocks(values, blocks.len(), &lanes[rows], blocks);
             }
-            Method::Runs(last_rows) => {
+            Method::Runs(ends) => {
                 let mut start = rows.start;
                 while start < rows.end {
-                    let end = last_rows.pop_if(|row| (*row as usize) < rows.end);
-                    let end = end.map_or(rows.end, |row| row as usize + 1);
+                    let end = ends
+                        .pop_if(|end| *end as usize <= rows.end)
+                        .map_or(rows.end, |end| end as usize);
                     let totals = &mut values[self.groups[start] as usize * *stride..];
                     for (&word, block) in self.words.iter().zip(blocks) {
                         let addends = &block[start - rows.start..end - rows.start];
@@ -269,19 +293,6 @@ impl<'a> ChunkWriter<'a> {
             }
         }
     }
-}
-
-/// Returns the last row of each run in descending order, or `None` if the runs are short.
-fn find_long_runs(groups: &[u32]) -> Option<Vec<u32>> {
-    const TRIAL_LENGTH: usize = 2 * MIN_RUN_LENGTH;
-    if groups.get(..TRIAL_LENGTH)?.chunk_by(u32::eq).nth(TRIAL_LENGTH / 4).is_some() {
-        return None;
-    }
-    let mut last_rows =
-        find_set_indexes(&map_pairs(groups, &groups[1..], |left, right| left != right));
-    last_rows.push(groups.len() as u32 - 1);
-    last_rows.reverse();
-    (MIN_RUN_LENGTH * last_rows.len() <= groups.len()).then_some(last_rows)
 }
 
 /// Adds `blocks[word][row]` to `values[groups[row] * stride + word]`.

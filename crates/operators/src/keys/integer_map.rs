@@ -7,9 +7,10 @@
 use std::hint::black_box;
 
 use cutwise_types::find_set_indexes;
-use cutwise_types::simd::{find_min_max, gather_clamped, map_pairs, map_slice, test_any};
+use cutwise_types::simd::{find_min_max, gather_clamped, map_pairs, map_slice};
 
 use super::ABSENT;
+use crate::relation::find_long_runs;
 use crate::stream::CHUNK_ROW_COUNT;
 
 /// An array is used while the range of the keys is at most this many times their number.
@@ -80,8 +81,8 @@ impl IntegerMap {
         if self.slots.is_empty() {
             return vec![ABSENT; keys.len()];
         }
-        if is_repetition(keys) {
-            return vec![self.find_ids(&keys[..1])[0]; keys.len()];
+        if let Some(ids) = map_runs(keys, |keys| self.find_ids(keys)) {
+            return ids;
         }
         let slots = self.slots.as_slice();
         match self.layout {
@@ -157,6 +158,9 @@ impl IntegerMap {
 
     /// Returns the id of each key, after adding the keys that are absent.
     pub fn insert_keys(&mut self, keys: &[i64]) -> Vec<u32> {
+        if let Some(ids) = map_runs(keys, |keys| self.insert_keys(keys)) {
+            return ids;
+        }
         let mut ids = self.insert_chunk(keys);
         ids.reserve_exact(keys.len() - ids.len());
         while ids.len() < keys.len() {
@@ -284,9 +288,14 @@ fn estimate_distinct_count(keys: &[i64]) -> usize {
     keys.len().min(sample.len() << SAMPLING_BITS)
 }
 
-/// Whether there are several keys and all are equal, as the time buckets of a chunk often are.
-fn is_repetition(keys: &[i64]) -> bool {
-    matches!(*keys, [first, .., last] if first == last && !test_any(keys, move |key| key != first))
+/// Maps one key of each run, or returns `None` unless the runs are long, as those of times are.
+fn map_runs(keys: &[i64], map_keys: impl FnOnce(&[i64]) -> Vec<u32>) -> Option<Vec<u32>> {
+    let ends = find_long_runs(keys)?;
+    let mut ids = Vec::with_capacity(keys.len());
+    for (&end, id) in ends.iter().zip(map_keys(&map_slice(&ends, |end| keys[end as usize - 1]))) {
+        ids.resize(end as usize, id);
+    }
+    Some(ids)
 }
 
 #[inline(always)]

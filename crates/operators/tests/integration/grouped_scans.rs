@@ -45,9 +45,10 @@ fn vary_rows(generator: &mut Generator, rows: &mut [Row], seed: u64) {
 }
 
 fn list_calls(fields: &[Field], seed: u64) -> Vec<AggregateCall> {
-    use AggregateFunction::{Count, PercentileDisc, Sum};
+    use AggregateFunction::{Count, Max, Min, PercentileDisc, Sum};
     const NUMERIC: DataType = DataType::Numeric(None);
-    let [float, numeric, decimal, flag] = [3, 4, 5, 6].map(|index| fields[index].to_expr());
+    let [time, float, numeric, decimal, flag] =
+        [0, 3, 4, 5, 6].map(|index| fields[index].to_expr());
     let sum = |argument: &Expr| {
         let data_type = if argument.get_type().is_float() {
             DataType::ExactFloat
@@ -77,17 +78,29 @@ fn list_calls(fields: &[Field], seed: u64) -> Vec<AggregateCall> {
         vec![flag.clone(), decimal.clone(), Expr::null(NUMERIC)],
         NUMERIC,
     );
+    let [zero, one] = [0, 1].map(|value| Expr::literal(Value::Numeric(value.into()), NUMERIC));
+    let is_large = Expr::predicate(Function::Greater, vec![quotient.clone(), zero.clone()]);
+    let scaled_branches =
+        Expr::call(Function::Case, vec![flag.clone(), one, is_large, numeric, zero], NUMERIC);
+    let start = Expr::literal(Value::Integer(12_345), DataType::Timestamp);
+    let duration = Expr::call(Function::Subtract, vec![time, start], DataType::Interval);
     let has_quotient = Expr::predicate(Function::IsNotNull, vec![quotient.clone()]);
     let mut calls = vec![
         AggregateCall::count_rows(),
         count(&float),
         sum(&float),
         sum(&square),
-        AggregateCall { filter: Some(flag), ..sum(&float) },
+        AggregateCall { filter: Some(flag.clone()), ..sum(&float) },
         sum(&decimal),
         sum(&quotient),
         AggregateCall { filter: Some(has_quotient), ..AggregateCall::count_rows() },
         sum(&branch),
+        sum(&scaled_branches),
+        sum(&duration),
+        AggregateCall { filter: Some(flag.clone()), ..sum(&square) },
+        AggregateCall { filter: Some(flag.clone()), ..count(&float) },
+        AggregateCall::new(Min, vec![float.clone()], DataType::Double),
+        AggregateCall::new(Max, vec![float.clone()], DataType::Double),
         count(&branch),
     ];
     if seed % 4 < 2 {
@@ -116,7 +129,6 @@ fn sums_counts_and_percentiles_by_sparse_keys_match_the_reference() {
     for seed in 0..18 {
         let (scan, contexts) = create_table(seed);
         let fields = scan.get_fields();
-        // A deleted row may have a zero divisor, and must raise no error.
         let keys = [&[1][..], &[1], &[1], &[6, 1], &[]][seed as usize % 5].iter();
         let keys = (100..).map(ColumnId).zip(keys.map(|&index| fields[index].to_expr()));
         let calls = (200..).map(ColumnId).zip(list_calls(&fields, seed));

@@ -180,6 +180,18 @@ fn aggregate_rows(call: &AggregateCall, fields: &[Field], mut rows: Vec<Row>) ->
                     .unwrap_or_else(|| value.as_float().unwrap().into())
             }))
         }
+        AggregateFunction::Sum if call.data_type == DataType::Interval => {
+            let terms = values.into_iter().map(|value| Expr::literal(value, DataType::Interval));
+            let add = |sum, term| {
+                let call = Expr::call(
+                    cutwise_expression::Function::Add,
+                    vec![sum, term],
+                    DataType::Interval,
+                );
+                Expr::literal(evaluate_constant(&call).unwrap(), DataType::Interval)
+            };
+            evaluate_constant(&terms.reduce(add).unwrap()).unwrap()
+        }
         AggregateFunction::Sum => {
             Value::Numeric(values.iter().fold(Numeric::from(0), |sum, value| {
                 &sum + &value
