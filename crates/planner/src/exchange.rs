@@ -28,6 +28,11 @@ const NODE_OVERHEAD_SECONDS: f64 = 10e-6;
 /// Every sender of a shuffle messages every receiver, so more receivers mostly add headers.
 const MAX_SHUFFLE_RECEIVER_COUNT: usize = 24;
 
+/// If a filter on a local key leaves at most this share of the nodes, they are assumed to be neighbours.
+const MAX_REGION_SHARE: f64 = 0.25;
+/// The links that typically connect such a region.
+const REGION_LINK_COUNT: f64 = 3.0;
+
 impl Planner<'_> {
     pub fn create_exchange(
         &self,
@@ -154,9 +159,16 @@ impl Planner<'_> {
         };
         let largest_share = largest_sender
             .map_or(input.profile.largest_share.min(remote_share), |(_, share)| share);
-        let largest_bytes = get_bytes(largest_share).max(collective.terminal_bytes);
-        let transfer =
+        let source_share = if input.profile.is_at_source {
+            remote_share / input.profile.source_node_count
+        } else {
+            0.0
+        };
+        let largest_bytes =
+            get_bytes(largest_share.max(source_share)).max(collective.terminal_bytes);
+        let mut transfer =
             self.network.estimate_collective(collective, largest_bytes, size.known_share);
+        charge_region_cut(self, input, &mut transfer);
         let kind = ExchangeKind::Reduce { route: 0, combine: input.combine.clone(), is_streamed };
         let profile = profile_combined_rows(input, 1.0);
         let exchange =
@@ -254,7 +266,7 @@ impl Planner<'_> {
         let farthest_receiver =
             self.network.get_span(self.context.coordinator, receivers).farthest_terminal;
         let span = self.network.get_span(farthest_receiver, &input.nodes);
-        let endpoint_share = input.profile.largest_share.max(1.0 / receivers.len() as f64);
+        let endpoint_share = input.profile.get_busiest_share().max(1.0 / receivers.len() as f64);
         let busiest_share =
             self.network.estimate_busiest_share(span.hop_count / 2.0, endpoint_share);
         Transfer {
@@ -275,8 +287,9 @@ impl Planner<'_> {
         receivers: &Rc<NodeSet>,
     ) -> Rc<PlanAlternative> {
         let receiver_count = receivers.len() as f64;
-        let transfer =
+        let mut transfer =
             self.price_routed_rows(input, receivers, input.nodes.len() as f64 * receiver_count);
+        charge_region_cut(self, input, &mut transfer);
         let mut profile = input.profile.clone();
         profile.redistribute(receiver_count);
         profile.partition_keys = keys.iter().map(Expr::as_column).collect();
@@ -325,6 +338,20 @@ impl Planner<'_> {
             }
         }
         alternatives
+    }
+}
+
+/// Lengthens a `transfer` of all rows of `input`, if those are in one region of the mesh.
+fn charge_region_cut(planner: &Planner, input: &PlanAlternative, transfer: &mut Transfer) {
+    let Profile { is_at_source, source_node_count, .. } = input.profile;
+    let seconds = transfer.total_bytes / (REGION_LINK_COUNT * planner.network.link_rate);
+    if is_at_source
+        && source_node_count <= MAX_REGION_SHARE * input.nodes.len() as f64
+        && seconds > transfer.busy_seconds
+    {
+        // The region is a guess, so it must not cause a refusal.
+        transfer.known_share *= transfer.busy_seconds / seconds;
+        transfer.busy_seconds = seconds;
     }
 }
 

@@ -77,7 +77,11 @@ impl Profile {
         let keys = || profile.columns.iter();
         let may_merge = profile.columns.len() > 1 && !self.assumes_merged_keys;
         let max_share = if may_merge { MAX_GROUP_SHARE } else { 1.0 };
-        let tuple_count = profile.count_tuples(&profile.columns).local * self.node_count;
+        let holder_counts =
+            keys().filter(|_| self.is_at_source).map(|key| key.estimate.holder_count.into());
+        let copy_count = holder_counts.fold(self.count_active_nodes(), f64::min);
+        let tuples = profile.count_tuples(&profile.columns);
+        let tuple_count = (tuples.local * self.node_count).min(tuples.total * copy_count);
         let assumes_merged_keys =
             tuple_count > MAX_GROUP_SHARE * self.row_count && profile.columns.len() > 1;
         let row_count = tuple_count

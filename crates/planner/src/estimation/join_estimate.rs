@@ -13,6 +13,9 @@ const EXTRA_KEY_EXPONENT: f64 = 0.8;
 /// An anti join is assumed to keep at least this share of its rows.
 const MIN_UNMATCHED_SHARE: f64 = 0.05;
 
+/// The rows of a key with at most this many holders are assumed to be on the same nodes in each table.
+const MAX_LOCAL_HOLDER_COUNT: f32 = 4.0;
+
 /// How the keys of two inputs match. Each array has the left input first.
 pub struct KeyMatch {
     columns: [Vec<ColumnProfile>; 2],
@@ -25,6 +28,8 @@ pub struct KeyMatch {
     pub is_filtered: bool,
     /// The factor by which a matching key of the larger set has more rows than another.
     frequency_factor: f64,
+    /// The lesser [`Profile::source_node_count`] of the inputs.
+    source_node_count: f64,
 }
 
 impl KeyMatch {
@@ -38,6 +43,37 @@ impl KeyMatch {
             (self.skew_factor / self.frequency_factor - 1.0).max(0.0) / self.domain_size;
         let frequent_share = (other_count * probability).min(probability.sqrt().sqrt());
         (factor * other_count / self.domain_size + frequent_share).min(1.0)
+    }
+
+    /// Whether matching rows are mostly stored on the same node.
+    fn is_local(&self) -> bool {
+        let is_local = |key: &ColumnProfile| key.estimate.holder_count <= MAX_LOCAL_HOLDER_COUNT;
+        self.columns[0]
+            .iter()
+            .zip(&self.columns[1])
+            .any(|(left, right)| is_local(left) && is_local(right))
+    }
+
+    /// Describes `columns` of input `side` by the source nodes of the joined rows. If the keys determine
+    /// a value, it is at most on the nodes that have those keys in the other input.
+    fn derive_holder_counts(&self, side: usize, columns: &mut [ColumnProfile]) {
+        let counts = self.columns[1 - side].iter().map(|key| key.estimate.holder_count);
+        let key_holder_count = counts.fold(f32::INFINITY, f32::min);
+        // The right rows are copied to the nodes of the left ones.
+        let copy_count = match side == 1 && key_holder_count.is_finite() {
+            true if self.is_local() => key_holder_count,
+            true => f32::INFINITY,
+            false => 1.0,
+        };
+        let is_determined = self.columns[side].iter().any(|key| key.estimate.is_nearly_unique);
+        for ColumnProfile { estimate, .. } in columns {
+            estimate.holder_count *= copy_count;
+            if is_determined {
+                let key_count = (self.key_counts[side].total / estimate.distinct_count).max(1.0);
+                estimate.holder_count =
+                    estimate.holder_count.min(key_holder_count * key_count as f32);
+            }
+        }
     }
 
     /// Returns the id of the scan in which the keys of `side` identify one row, if they do.
@@ -137,6 +173,7 @@ impl Profile {
         let size_ratio = key_counts[0].total / key_counts[1].total;
         let skew_factor = skew_factor * frequency_factor.min(size_ratio.max(1.0 / size_ratio));
         KeyMatch {
+            source_node_count: self.source_node_count.min(right.source_node_count),
             frequency_factor,
             is_filtered: share < 1.0,
             key_counts,
@@ -177,6 +214,8 @@ impl Profile {
                 for column in &mut profile.columns {
                     column.estimate.is_nearly_unique &= is_right_key_unique;
                 }
+                key_match.derive_holder_counts(0, &mut profile.columns);
+                key_match.derive_holder_counts(1, &mut matches.columns);
                 let local_match_count = key_match.key_counts[0].local * fanout;
                 // A column that a key determines is at most as local as that key.
                 let remote_share =
@@ -190,6 +229,7 @@ impl Profile {
                         column.estimate.remote_share.map(|share| share.max(moved_share));
                     column.estimate.remote_share = own_share.or(remote_share);
                     column.estimate.is_nearly_unique &= is_left_key_unique;
+
                     column.update_counts(|count| count.local = count.local.min(local_match_count));
                 }
                 let period = estimate_period(join, [self, right], &key_match);
@@ -209,6 +249,9 @@ impl Profile {
         side: usize,
         share: f64,
     ) {
+        if key_match.is_local() {
+            self.source_node_count = self.source_node_count.min(key_match.source_node_count);
+        }
         self.sample_rows(share);
         let count = key_match.key_counts[side].scale(share);
         let signatures = key_match.columns.iter().flatten().map(|key| key.signature);

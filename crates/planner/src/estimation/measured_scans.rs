@@ -105,6 +105,9 @@ impl Estimator<'_> {
             profile.node_shares = size.largest_homes.iter().map(get_share).collect();
             profile.largest_share = profile.node_shares.first().map_or(1.0, |&(_, share)| share);
             profile.node_count = f64::from(size.node_count).max(1.0);
+            if scan.homes.len() > 1 {
+                profile.source_node_count = profile.node_count;
+            }
         }
         let node_count = profile.node_count;
         for row in profile.columns.iter_mut().filter_map(|column| column.determinants.row.as_mut())

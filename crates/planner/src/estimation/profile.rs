@@ -27,6 +27,11 @@ pub struct Profile {
     pub largest_share: f64,
     /// The share of the stored rows on each node for which it is known, largest first.
     pub node_shares: Rc<[(NodeId, f64)]>,
+    /// The most nodes whose fragments contribute rows, as far as filters on local keys bound them. It does
+    /// not depend on the exchanges below, so that no plan seems cheaper because it has lost that bound.
+    pub source_node_count: f64,
+    /// Whether most rows are still on those nodes.
+    pub is_at_source: bool,
     /// Fact: rows that are equal in these columns are on one node.
     pub partition_keys: Option<Vec<ColumnId>>,
     /// Fact: that node is this function of `partition_keys`.
@@ -83,6 +88,8 @@ pub struct ColumnEstimate {
     /// The least share of the rows that are not on the node with most rows of their value. `None`
     /// if no statistic of a fragmented table bounds it.
     pub remote_share: Option<f32>,
+    /// The mean number of source nodes of a value. Infinite unless a fragmented table's statistics tell it.
+    pub holder_count: f32,
     /// See [`MatchFactors`](crate::MatchFactors).
     pub match_factor: f32,
 }
@@ -119,6 +126,7 @@ impl ColumnEstimate {
             is_nearly_unique: false,
             is_clustered: false,
             remote_share: None,
+            holder_count: f32::INFINITY,
             match_factor: 1.0,
         }
     }
@@ -212,6 +220,8 @@ impl Profile {
             node_count: 1.0,
             largest_share: 1.0,
             node_shares: Rc::default(),
+            source_node_count: f64::INFINITY,
+            is_at_source: false,
             partition_keys: None,
             partitioner: None,
             reductions: Reductions::default(),
@@ -242,6 +252,25 @@ impl Profile {
         let gap_bits = 8.0 * bytes / row_count - row_count.max(1.0).log2();
         let is_set = matches!(&self.columns[..], [column] if column.estimate.distinct_count >= UNIQUE_RATIO * row_count);
         bytes.min(row_count * estimate_gap_entropy(gap_bits, is_set) / 8.0)
+    }
+
+    /// Unlike `node_count`, it leaves out the nodes whose rows a join or a filter on a local key has removed.
+    pub fn count_active_nodes(&self) -> f64 {
+        if self.is_at_source {
+            self.node_count.min(self.source_node_count)
+        } else {
+            self.node_count
+        }
+    }
+
+    /// Returns the share of the rows that the busiest node sends. CPU time is priced by `largest_share`
+    /// instead, so that a plan gains from leaving nodes idle for other queries.
+    pub fn get_busiest_share(&self) -> f64 {
+        if self.is_at_source {
+            self.largest_share.max(1.0 / self.source_node_count)
+        } else {
+            self.largest_share
+        }
     }
 
     pub fn get_largest_row_count(&self) -> f64 {
@@ -326,7 +355,7 @@ impl Profile {
         self.clear_placement();
         self.node_count = node_count;
         self.largest_share = 1.0 / node_count;
-        self.node_shares = Rc::default();
+        (self.node_shares, self.is_at_source) = (Rc::default(), false);
         for ColumnProfile { estimate, .. } in &mut self.columns {
             (estimate.remote_share, estimate.is_clustered) = (None, false);
         }
@@ -360,10 +389,11 @@ impl Profile {
             estimate.distinct_count = estimate.distinct_count.min(estimate.domain_size);
         }
         self.row_count = row_count;
+        self.source_node_count *= growth;
         self.limit_distinct_counts();
     }
 
-    /// Restores `local_distinct_count <= distinct_count <= row_count`.
+    /// Restores `local_distinct_count <= distinct_count <= row_count`, and the bound on the source nodes.
     pub fn limit_distinct_counts(&mut self) {
         const MAX_ROW_COUNT: f64 = 1e30;
         self.row_count = self.row_count.clamp(1.0, MAX_ROW_COUNT);
@@ -375,6 +405,10 @@ impl Profile {
                 .min(count.total.min(row_count / node_count))
                 .max(count.total / node_count);
         });
+        for ColumnProfile { estimate, .. } in &self.columns {
+            let holder_count = estimate.distinct_count * f64::from(estimate.holder_count);
+            self.source_node_count = self.source_node_count.min(holder_count);
+        }
     }
 
     fn update_counts(&mut self, update: impl Fn(&mut TupleCount)) {

@@ -70,6 +70,7 @@ fn size_scan(profile: &mut Profile, scan: &Scan, statistics: &TableStatistics) {
     profile.row_count = profile.known_row_count.max(1.0);
     profile.node_shares =
         fragments.map(|&(home, row_count)| (home, row_count as f64 / profile.row_count)).collect();
+    profile.is_at_source = true;
     profile.node_count = profile.node_shares.len().max(1) as f64;
     profile.largest_share = profile.node_shares.first().map_or(1.0, |&(_, share)| share);
 }
@@ -112,6 +113,10 @@ fn estimate_stored_column(
         is_clustered: column.is_clustered,
         match_factor: 1.0,
         remote_share: estimate_remote_share(table, domain_size, distinct_sum),
+        holder_count: match table.fragment_row_counts.len() {
+            0 | 1 => f32::INFINITY,
+            _ => (distinct_sum / domain_size) as f32,
+        },
     }
 }
 

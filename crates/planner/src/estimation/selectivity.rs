@@ -89,7 +89,7 @@ impl Profile {
         let estimate_share = |key| {
             let estimate = self.estimate_expr(key);
             // Each value keeps the rows of at most one node.
-            let min_share = 1.0 - estimate.distinct_count * self.largest_share;
+            let min_share = 1.0 - estimate.distinct_count * self.get_busiest_share();
             Some(estimate.remote_share?.max(min_share as f32))
         };
         keys.into_iter().filter_map(estimate_share).reduce(f32::min)

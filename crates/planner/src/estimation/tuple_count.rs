@@ -60,12 +60,14 @@ impl TupleCount {
         Self { total: self.total * factor, local: self.local * factor }
     }
 
-    /// A count below one is the share of the nodes that have a tuple, which does not multiply.
+    /// A local count below one is the share of the nodes that have a tuple. The other count is a mean over
+    /// all nodes too, so that share applies once, however many aggregates repeat the product.
     fn multiply(self, other: Self) -> Self {
         let occupancy = self.local.min(other.local).min(1.0);
+        let count_if_occupied = |count: Self| (count.local / occupancy).min(count.total).max(1.0);
         Self {
             total: self.total * other.total,
-            local: self.local.max(1.0) * other.local.max(1.0) * occupancy,
+            local: count_if_occupied(self) * count_if_occupied(other) * occupancy,
         }
     }
 }

@@ -16,6 +16,8 @@ impl Profile {
         let mut profile = Self::guess(&[], sum(|input| input.row_count));
         profile.known_row_count = sum(|input| input.known_row_count);
         profile.node_count = sum(|input| input.node_count).clamp(1.0, node_count);
+        profile.source_node_count = sum(|input| input.source_node_count);
+        profile.is_at_source = inputs.iter().all(|input| input.is_at_source);
         let mut node_shares = BTreeMap::<_, f64>::new();
         profile.largest_share = 1.0 / profile.node_count;
         for input in inputs {

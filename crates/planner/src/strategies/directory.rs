@@ -42,7 +42,7 @@ pub fn partition_by_directory(
     let key_count = input.profile.count_keys(keys).total;
     // Each key travels to the centre and back.
     let is_promising = 2.0 * key_count < input.count_combined_rows()
-        && 2.0 * key_count >= input.profile.node_count
+        && 2.0 * key_count >= input.profile.count_active_nodes()
         && input.profile.estimate_remote_share(keys).is_some_and(|share| share < 0.5)
         && has_large_message(planner, input);
     if !is_promising && !planner.policy.tries_all_strategies() {
@@ -206,7 +206,10 @@ fn send_to_nodes(
     receiver: Expr,
     receivers: &Rc<NodeSet>,
 ) -> Rc<PlanAlternative> {
-    let message_count = input.profile.row_count.min((input.nodes.len() * receivers.len()) as f64);
+    // Only a node that has rows wins an election.
+    let sender_count = input.profile.count_active_nodes();
+    let pair_count = sender_count * (receivers.len() as f64).min(input.profile.source_node_count);
+    let message_count = input.profile.row_count.min(pair_count);
     let mut transfer = planner.price_routed_rows(input, receivers, message_count);
     // The receivers learn their senders by a pass up and down the central tree.
     let centre = planner.network.find_centre(receivers).unwrap_or(planner.context.coordinator);

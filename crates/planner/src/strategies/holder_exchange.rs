@@ -61,6 +61,7 @@ pub fn send_to_owners(
         let cost = price_holder_exchange(planner, input, input, &source, &source)?;
         let mut profile = profile_combined_rows(input, input.profile.node_count);
         profile.largest_share = input.profile.largest_share;
+        profile.is_at_source = input.profile.is_at_source;
         profile.partition_keys = keys.iter().map(Expr::as_column).collect();
         for (column, original) in profile.columns.iter_mut().zip(&input.profile.columns) {
             column.estimate.local_distinct_count = original.estimate.local_distinct_count;
@@ -122,13 +123,16 @@ fn price_holder_exchange(
     let observed = planner.estimator.find_observed_size(sender).copied().unwrap_or_default();
     let shared_bytes = (size.sent_bytes * holders.transfer_count as f64 / key_count)
         .max(observed.routed_byte_count as f64);
-    let routed_bytes = shared_bytes + holders.pair_count as f64 * MESSAGE_OVERHEAD_BYTES;
+    let header_bytes = holders.pair_count as f64 * MESSAGE_OVERHEAD_BYTES;
+    let routed_bytes = shared_bytes + header_bytes;
     let widespread_share = (holders.widespread_key_count as f64 / key_count).min(1.0);
     let widespread_bytes = size.sent_bytes * widespread_share;
     let max_hop_count = f64::from(holders.max_hop_count);
-    let endpoint_share = sender.profile.largest_share.max(receiver.profile.largest_share);
-    let busiest_bytes = (routed_bytes
-        * network.estimate_busiest_share(max_hop_count / 2.0, endpoint_share))
+    let endpoint_share = sender.profile.get_busiest_share().max(receiver.profile.largest_share);
+    let estimate_share = |share| network.estimate_busiest_share(max_hop_count / 2.0, share);
+    // Partners exchange a message even without rows, so the headers are spread over all nodes.
+    let busiest_bytes = (shared_bytes * estimate_share(endpoint_share)
+        + header_bytes * estimate_share(1.0 / sender.nodes.len().min(receiver.nodes.len()) as f64))
     .max(observed.max_routed_byte_count as f64);
 
     let widespread_seconds = if widespread_share > 0.0 { 2.0 * span.latency_seconds } else { 0.0 };
