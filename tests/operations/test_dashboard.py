@@ -234,17 +234,17 @@ def check_remedy(page, state, remedy):
 
 
 def check_remedy_of_an_outage(cluster, page):
-    """The first node loses all its neighbours, and the remedy's condition then gives an answer."""
+    """The first node loses all its neighbours, and the refusal's condition then gives an answer."""
     neighbours = cluster.run_sql(
         0, "SELECT node FROM cutwise.nodes WHERE hop_count = 1"
     )
     for (name,) in neighbours:
         cluster.stop_node(int(name[1:]))
     query = "SELECT min(feeder_id) FROM feeders"
-    with pytest.raises(psycopg.errors.CannotConnectNow):
+    with pytest.raises(psycopg.errors.CannotConnectNow) as refusal:
         cluster.run_sql(0, f"SET cutwise.unavailable_timeout = '2s'; {query}")
-    check_remedy(page, "57P03", "leave out the unreadable nodes")
-    condition = page.locator("#detail-remedy").inner_text().split(": ")[1]
+    check_remedy(page, "57P03", "Retry when the named nodes are back")
+    condition = re.search(r"add the predicate ([^)]*\))", str(refusal.value))[1]
     assert cluster.run_sql(0, f"{query} WHERE {condition}") == [(0,)]
 
 
