@@ -53,6 +53,10 @@ impl RuntimeFilter {
         Self { column, condition: Condition::Threshold(threshold) }
     }
 
+    pub fn move_to_column(&self, column: ColumnId) -> Self {
+        Self { column, ..self.clone() }
+    }
+
     /// Returns the values that pass, if the filter has a list of them.
     pub fn get_keys(&self) -> Option<&Arc<Column>> {
         if let Condition::Keys(keys) = &self.condition { Some(&keys.values) } else { None }
@@ -130,7 +134,7 @@ pub(crate) fn translate_filters(
 ) -> Vec<RuntimeFilter> {
     let translate = |filter: &RuntimeFilter| {
         let (_, expr) = columns.iter().find(|(id, _)| *id == filter.column)?;
-        Some(RuntimeFilter { column: find_source_column(expr)?, ..filter.clone() })
+        Some(filter.move_to_column(find_source_column(expr)?))
     };
     filters.iter().filter_map(translate).collect()
 }

@@ -46,6 +46,24 @@ impl SegmentEncoder {
         self.add_fragment_column(column, &mut FragmentDictionary::default());
     }
 
+    /// Adds all `columns` if the segment then takes at most about `max_bytes`, and returns whether it does.
+    pub(crate) fn add_columns_within<'a>(
+        &mut self,
+        columns: impl Iterator<Item = &'a Column>,
+        max_bytes: usize,
+    ) -> bool {
+        /// Mostly its sketch, and a block's zone map.
+        const COLUMN_FOOTER_BYTES: usize = 400;
+        let (byte_count, column_count) = (self.output.len(), self.footer.columns.len());
+        columns.for_each(|column| self.add_column(column));
+        let fits = self.output.len() + COLUMN_FOOTER_BYTES * self.footer.columns.len() <= max_bytes;
+        if !fits {
+            self.output.truncate(byte_count);
+            self.footer.columns.truncate(column_count);
+        }
+        fits
+    }
+
     /// As [`Self::add_column`]. `dictionary` has the state of the column after the earlier segments.
     pub(crate) fn add_fragment_column(
         &mut self,

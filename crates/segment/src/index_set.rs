@@ -1,4 +1,4 @@
-//! The key indexes of one segment, and the decision that it needs another.
+//! The key indexes and the summary of one segment, and the decision that it needs another index.
 //!
 //! An index is requested once the scans that it would have saved have cost as much as its build.
 
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::key_index::MAX_INDEXED_BLOCK_COUNT;
 use crate::layout::ColumnFormat;
-use crate::{KeyHashes, KeyIndex, Segment};
+use crate::{KeyHashes, KeyIndex, Segment, Summary};
 
 /// Building an index on packed integers takes as long as this many scans. Other formats are so slow
 /// to decode that it takes about one.
@@ -23,13 +23,14 @@ const MIN_OVERLAP_COUNT: usize = 8;
 const MAX_PACKED_TEXT_COUNT: u64 = 8192;
 const SAMPLE_BLOCK_COUNT: usize = 4;
 
-/// Is called, on any thread, when a segment requests an index.
+/// Is called, on any thread, when a segment requests an index or loses its summary.
 pub type IndexListener = Arc<dyn Fn() + Send + Sync>;
 
 #[derive(Default)]
 pub(crate) struct IndexSet {
     /// Keyed by the indexed columns.
     states: Mutex<BTreeMap<Vec<usize>, IndexState>>,
+    summary: Mutex<Option<Arc<Summary>>>,
     listener: Mutex<Option<IndexListener>>,
 }
 
@@ -40,6 +41,21 @@ enum IndexState {
 }
 
 impl Segment {
+    /// Makes `summary` available to this segment and its clones.
+    pub fn attach_summary(&self, summary: Summary) {
+        *self.indexes.summary.lock() = Some(Arc::new(summary));
+    }
+
+    pub fn get_summary(&self) -> Option<Arc<Summary>> {
+        self.indexes.summary.lock().clone()
+    }
+
+    /// Has a damaged summary built again.
+    pub fn discard_summary(&self) {
+        *self.indexes.summary.lock() = None;
+        self.notify_listener();
+    }
+
     pub fn can_index(&self, columns: &[usize]) -> bool {
         (1..=MAX_INDEXED_BLOCK_COUNT).contains(&self.block_count())
             && columns.iter().max().is_some_and(|&column| column < self.column_count())
@@ -163,6 +179,10 @@ impl Segment {
 
     fn request_index(&self, columns: &[usize]) {
         self.indexes.states.lock().insert(columns.to_vec(), IndexState::Requested);
+        self.notify_listener();
+    }
+
+    fn notify_listener(&self) {
         if let Some(listener) = &*self.indexes.listener.lock() {
             listener();
         }

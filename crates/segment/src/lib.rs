@@ -21,6 +21,7 @@ mod shared_dictionary;
 mod sketch;
 mod snapshot;
 mod stored_dictionary;
+mod summary;
 mod time_order;
 mod zone;
 
@@ -35,6 +36,7 @@ pub use scan_dictionary::ScanDictionary;
 pub use segment::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentId};
 pub use sketch::DistinctSketch;
 pub use snapshot::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, SnapshotVersion, TableSnapshot};
+pub use summary::{MIN_SUMMARIZED_ROW_COUNT, Period, Rollup, Statistic, StoredStatistic, Summary};
 pub use time_order::{find_key_order, find_time_order};
 pub use zone::Zone;
 

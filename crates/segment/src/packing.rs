@@ -5,13 +5,15 @@
 
 use bitpacking::{BitPacker, BitPacker8x};
 use cutwise_encoding::find_frame;
-use cutwise_types::simd::extend_mapped;
+use cutwise_types::simd::{extend_mapped, extend_with_pairs};
 use cutwise_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 const GROUP_LENGTH: usize = BitPacker8x::BLOCK_LEN;
 /// A run is an `i64` value and a `u16` length.
 const RUN_BYTES: usize = 10;
+/// Plain values decode faster, so packed ones must save a byte each.
+const MAX_WIDE_BYTES: usize = 7;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Packing {
@@ -25,6 +27,13 @@ pub(crate) enum Packing {
     },
     Runs,
     Plain,
+    /// As `Bits`, for offsets of `32 + width` bits. A group has its packed high bits, and then 4 bytes
+    /// for the low bits of each value.
+    WideBits {
+        base: i64,
+        step: u64,
+        width: u8,
+    },
 }
 
 /// Appends the smallest form of `values`, of which there are at most `u16::MAX`, to `output`.
@@ -47,6 +56,18 @@ pub(crate) fn pack_integers(values: &[i64], output: &mut Vec<u8>) -> Packing {
             pack_offsets(&offsets, width, output);
             return Packing::Bits { base: frame.base, step: frame.step, width, is_delta };
         }
+    }
+    let width = (u32::BITS - ((frame.max_offset >> u32::BITS) as u32).leading_zeros()) as u8;
+    let wide_bytes = values.len().next_multiple_of(GROUP_LENGTH) * (32 + usize::from(width)) / 8;
+    if width > 0 && wide_bytes <= run_bytes.min(MAX_WIDE_BYTES * values.len()) {
+        let get_offset = frame.create_offset_function();
+        for group in values.chunks(GROUP_LENGTH) {
+            let offsets: [u64; GROUP_LENGTH] =
+                std::array::from_fn(|index| group.get(index).map_or(0, |&value| get_offset(value)));
+            pack_offsets(&offsets.map(|offset| (offset >> u32::BITS) as u32), width, output);
+            output.extend(offsets.map(|offset| (offset as u32).to_le_bytes()).as_flattened());
+        }
+        return Packing::WideBits { base: frame.base, step: frame.step, width };
     }
     if run_bytes >= 8 * values.len() {
         output.extend(values.iter().flat_map(|value| value.to_le_bytes()));
@@ -99,7 +120,26 @@ pub(crate) fn unpack_integers<T: Copy>(
                 });
             }
         }
-        Packing::Bits { .. } => {}
+        Packing::WideBits { base, step, width: width @ 1..=32 } => {
+            let (packer, high_bytes) = (BitPacker8x::new(), GROUP_LENGTH * usize::from(width) / 8);
+            let mut high_bits = [0; GROUP_LENGTH];
+            for group in bytes.chunks_exact(high_bytes + 4 * GROUP_LENGTH) {
+                packer.decompress(&group[..high_bytes], &mut high_bits, width);
+                let low_bits = &group[high_bytes..].as_chunks().0
+                    [..GROUP_LENGTH.min(row_count - values.len())];
+                extend_with_pairs(
+                    &mut values,
+                    &high_bits[..low_bits.len()],
+                    low_bits,
+                    move |high, low| {
+                        let offset =
+                            u64::from(high) << u32::BITS | u64::from(u32::from_le_bytes(low));
+                        convert(base.wrapping_add_unsigned(step.wrapping_mul(offset)))
+                    },
+                );
+            }
+        }
+        Packing::Bits { .. } | Packing::WideBits { .. } => {}
         Packing::Runs => {
             for &[value @ .., low, high] in bytes.as_chunks::<RUN_BYTES>().0 {
                 let end = values.len() + usize::from(u16::from_le_bytes([low, high]));

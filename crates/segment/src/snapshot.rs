@@ -132,11 +132,15 @@ impl Part {
     pub fn find_live_rows(&self, rows: Range<usize>) -> Option<Vec<u32>> {
         let deleted =
             self.deleted.as_ref().filter(|_| self.count_deleted_rows(rows.clone()) > 0)?;
-        let mut is_live = vec![true; rows.len()];
-        for offset in deleted.range(rows.start as u32..rows.end as u32) {
-            is_live[offset as usize - rows.start] = false;
+        let (start, end) = (rows.start as u32, rows.end as u32);
+        let (mut live_rows, mut next_row) = (Vec::with_capacity(rows.len()), start);
+        let mut deleted_rows = deleted.range(start..end);
+        while let Some(run) = deleted_rows.next_range() {
+            live_rows.extend(next_row - start..run.start() - start);
+            next_row = end.min(run.end() + 1);
         }
-        Some(cutwise_types::find_set_indexes(&is_live))
+        live_rows.extend(next_row - start..end - start);
+        Some(live_rows)
     }
 
     /// Returns the view that has only the live rows at `offsets`, or `None` if there are none.

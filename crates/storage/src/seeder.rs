@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_disk::Disk;
-use cutwise_segment::{KeyIndex, PartRows};
+use cutwise_segment::{KeyIndex, MIN_SUMMARIZED_ROW_COUNT, PartRows, Segment, Summary};
 use cutwise_types::{Batch, Error, NodeId, Result, SqlState, TableSchema};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,7 +13,7 @@ use crate::bulk::create_builder;
 use crate::fragment::Fragment;
 use crate::fragment::entry::ResolvedRows;
 use crate::fragment::keys::check_primary_key;
-use crate::local::index_files::write_index;
+use crate::local::derived_files::DerivedFile;
 use crate::local::log_format::{encode_checkpoint, get_log_name};
 use crate::local::segment_files::write_segment;
 
@@ -64,6 +64,14 @@ impl FragmentSeeder {
         self.disks.iter().try_for_each(|disk| disk.replace_file(&name, &log))
     }
 
+    fn write_derived_file(&self, file: DerivedFile, segment: &Segment, bytes: &Bytes) {
+        for disk in &self.disks {
+            if let Err(error) = file.write_file(&**disk, self.home, segment, bytes) {
+                tracing::warn!(%error, ?file, "cannot write a derived file");
+            }
+        }
+    }
+
     fn add_segments(&mut self, schema: &TableSchema, segments: Vec<Bytes>) -> Result<()> {
         for bytes in segments {
             let copies = self
@@ -73,13 +81,16 @@ impl FragmentSeeder {
             if let Some(segment) = copies.collect::<Result<Vec<_>>>()?.pop() {
                 if segment.has_unordered_keys(&schema.primary_key) {
                     let index = KeyIndex::encode(&segment, &schema.primary_key, || Ok(()))?;
-                    for disk in &self.disks {
-                        if let Err(error) =
-                            write_index(&**disk, self.home, &segment, &schema.primary_key, &index)
-                        {
-                            tracing::warn!(%error, "cannot write a key index");
-                        }
-                    }
+                    self.write_derived_file(
+                        DerivedFile::KeyIndex(schema.primary_key.clone()),
+                        &segment,
+                        &index,
+                    );
+                }
+                if segment.row_count() >= MIN_SUMMARIZED_ROW_COUNT
+                    && let Some(summary) = Summary::encode(&segment, schema, || Ok(()))?
+                {
+                    self.write_derived_file(DerivedFile::Summary, &segment, &summary);
                 }
                 let rows = ResolvedRows::Present(PartRows::Segment(segment));
                 self.fragment.get_table_mut(schema.id).append_rows(0, rows);

@@ -30,6 +30,7 @@ use crate::local::log_writer::run_log_writer;
 use crate::local::scrubber::{discard_corrupted_segments, run_scrubber};
 use crate::local::segment_files::SegmentFiles;
 use crate::local::state::{CopyState, Role};
+use crate::local::summarizer::run_summarizer;
 use crate::read_lease::compute_revocation_delay;
 use crate::recovery_hint::format_recovery_hint;
 use crate::seal::record_seals;
@@ -419,6 +420,7 @@ impl Store {
         context.spawn_task(run_compactor(context.clone(), copy.clone()));
         context.spawn_task(run_fetcher(context.clone(), copy.clone()));
         context.spawn_task(run_indexer(context.clone(), copy.clone()));
+        context.spawn_task(run_summarizer(context.clone(), copy.clone()));
         context.spawn_task(run_scrubber(copy.clone()));
         if home == context.node {
             context.spawn_task(home::run_home(context.clone(), copy.clone(), write_lock.clone()));

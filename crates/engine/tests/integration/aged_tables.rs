@@ -7,6 +7,9 @@ use cutwise_engine::TestCluster;
 use cutwise_segment::PartRows;
 use cutwise_storage::{Disk, MemoryDisk};
 use cutwise_types::NodeId;
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
 use crate::harness::build_ring;
@@ -14,8 +17,8 @@ use crate::harness::build_ring;
 const HOME: NodeId = NodeId(1);
 const SCHEMA: &str = "
     CREATE TABLE readings (id BIGINT PRIMARY KEY, meter BIGINT, at TIMESTAMP, kwh DECIMAL(9, 3),
-        volts FLOAT8) WITH (nodes = 's001');
-    CREATE TABLE twin (id BIGINT, meter BIGINT, minute BIGINT, kwh DECIMAL(9, 3), volts FLOAT8)
+        volts FLOAT8, state TEXT, factor REAL) WITH (nodes = 's001');
+    CREATE TABLE twin (id BIGINT, meter BIGINT, minute BIGINT, kwh DECIMAL(9, 3), volts FLOAT8, state TEXT, factor REAL)
         WITH (nodes = 's001')";
 const TIME: &str = "TIMESTAMP '2025-01-01' + minute * INTERVAL '1 minute'";
 const INSERTED_ROW_COUNT: u32 = 1500;
@@ -30,6 +33,77 @@ const QUERIES: [&str; 8] = [
     "SELECT meter, count(DISTINCT at::date), stddev(volts) FROM {} GROUP BY 1 ORDER BY 1",
 ];
 
+const KEYS: &[&str] = &[
+    "0",
+    "meter",
+    "meter % 3000",
+    "state",
+    "at::date",
+    "date_trunc('day', at)",
+    "date_trunc('hour', at)",
+    "extract(hour FROM at)",
+    "extract(dow FROM at)",
+    "at IS NULL",
+    "date_trunc('week', at)",
+];
+const CALLS: &[&str] = &[
+    "count(*)",
+    "count(kwh)",
+    "count(at)",
+    "count(meter)",
+    "count(state)",
+    "sum(kwh)",
+    "sum(id)",
+    "sum(meter)",
+    "avg(volts)",
+    "sum(factor)",
+    "min(factor)",
+    "max(volts)",
+    "min(kwh)",
+    "min(at)",
+    "max(at)",
+    "max(meter)",
+    "min(state)",
+    "stddev(volts)",
+    "var_pop(kwh)",
+    "variance(id)",
+    "sum(volts * volts)",
+    "max(at::date)",
+    "count(DISTINCT meter)",
+    "count(*) FILTER (WHERE meter > 9000)",
+    "sum(volts) FILTER (WHERE at < '2025-01-03')",
+];
+const CONDITIONS: &[&str] = &[
+    "true",
+    "true",
+    "at >= '2025-01-02'",
+    "at < '2025-01-03 07:07'",
+    "at::date = '2025-01-02'",
+    "at <> '2025-01-02 00:05'",
+    "meter IN (0, 7000)",
+    "(meter < 5000 OR at > '2025-01-02 12:00')",
+    "meter IS NULL",
+    "state = 'on'",
+    "extract(hour FROM at) < 6",
+    "kwh >= 0",
+    "id >= 0",
+    "meter = 5",
+];
+
+fn generate_query(random: &mut ChaCha8Rng) -> String {
+    let mut choose_two = |items: &[&'static str]| [0; 2].map(|_| *items.choose(random).unwrap());
+    let [keys, calls] = [KEYS, CALLS].map(|items| choose_two(items).join(", "));
+    let condition = choose_two(CONDITIONS).join(" AND ");
+    match keys.as_str() {
+        "0, 0" | "meter, meter" | "state, state" => {
+            format!("SELECT {calls} FROM {{}} WHERE {condition}")
+        }
+        _ => format!(
+            "SELECT {keys}, {calls} FROM {{}} WHERE {condition} GROUP BY 1, 2 ORDER BY 1, 2"
+        ),
+    }
+}
+
 async fn run_on_home(cluster: &TestCluster, statement: &str) -> Vec<String> {
     let result = cluster.run_sql(HOME, statement).await;
     result.unwrap_or_else(|error| panic!("{statement}: {error}")).format_rows()
@@ -38,13 +112,14 @@ async fn run_on_home(cluster: &TestCluster, statement: &str) -> Vec<String> {
 /// A row in 50 is up to three days late, and a row in 500 has no time. Times are tied.
 async fn insert_rows(cluster: &TestCluster, first_id: u32) {
     let rows = format!(
-        "(SELECT i, nullif(i * 7 % 53, 52) * 1000 AS meter,
+        "(SELECT i, nullif(i * 7 % 151, 52) * 1000 AS meter,
             CASE WHEN i % 500 > 0 THEN (i - CASE WHEN i % 50 = 1 THEN i * i % 40000 ELSE 0 END) / 50 * 5 END AS minute,
-            nullif(i * i % 997, 4) / 1000.0 AS kwh, nullif(i % 101, 3)::float8 / 7 + 220 AS volts
+            nullif(i * i % 997, 4) / 1000.0 AS kwh, nullif(i % 101, 3)::float8 / 7 + 220 AS volts,
+            (ARRAY['on', 'off'])[i % 3] AS state, (i % 89 / 64.0 - 0.3)::real AS factor
         FROM generate_series({first_id}::bigint, {first_id} + {INSERTED_ROW_COUNT} - 1) i) r"
     );
     let statement = format!(
-        "INSERT INTO readings SELECT i, meter, {TIME}, kwh, volts FROM {rows};
+        "INSERT INTO readings SELECT i, meter, {TIME}, kwh, volts, state, factor FROM {rows};
          INSERT INTO twin SELECT * FROM {rows}"
     );
     run_on_home(cluster, &statement).await;
@@ -60,15 +135,17 @@ async fn change_rows(cluster: &TestCluster, seed: u32) {
     }
 }
 
-async fn compare_tables(cluster: &TestCluster, node: NodeId) {
-    let twin = format!("(SELECT id, meter, {TIME} AS at, kwh, volts FROM twin) t");
-    for query in QUERIES {
+async fn compare_tables(cluster: &TestCluster, node: NodeId, random_query_count: u64) {
+    let twin = format!("(SELECT id, meter, {TIME} AS at, kwh, volts, state, factor FROM twin) t");
+    let mut random = ChaCha8Rng::seed_from_u64(random_query_count);
+    let random_queries = (0..random_query_count).map(|_| generate_query(&mut random));
+    for query in QUERIES.map(str::to_owned).into_iter().chain(random_queries) {
         let mut answers = Vec::new();
         for table in ["readings", &twin] {
             let result = cluster.run_sql(node, &query.replace("{}", table)).await;
             answers.push(result.unwrap().format_rows());
         }
-        assert!(!answers[1].is_empty() && answers[0] == answers[1], "{query}");
+        assert!(answers[0] == answers[1], "{query}");
     }
 }
 
@@ -93,20 +170,21 @@ async fn sorted_segments_keep_every_answer_through_changes_failover_and_repair()
     let parts = node.store.get_local_snapshot(HOME, table).unwrap().parts;
     let largest = parts.iter().max_by_key(|part| part.row_count()).unwrap();
     assert!(!largest.has_ascending_row_ids() && largest.deleted.is_none(), "{largest:?}");
-    assert!(matches!(&largest.rows, PartRows::Segment(segment) if segment.has_ordered_blocks(2)));
+    let PartRows::Segment(segment) = &largest.rows else { panic!("expected a segment") };
+    assert!(segment.has_ordered_blocks(2) && segment.get_summary().unwrap().rollups.len() == 3);
     drop(node);
-    compare_tables(&cluster, HOME).await;
+    compare_tables(&cluster, HOME, 150).await;
 
     change_rows(&cluster, 3).await;
-    compare_tables(&cluster, HOME).await;
+    compare_tables(&cluster, HOME, 20).await;
     let error = cluster.run_sql(HOME, "INSERT INTO readings (id) VALUES (1051)").await.unwrap_err();
     assert_eq!(error.state.as_str(), "23505");
 
     cluster.crash_node(HOME);
-    compare_tables(&cluster, NodeId(3)).await;
+    compare_tables(&cluster, NodeId(3), 10).await;
     remove_segment_files(&cluster.get_disk(HOME));
     cluster.start_node(HOME).await.unwrap();
     sleep(Duration::from_secs(120)).await;
     change_rows(&cluster, 9).await;
-    compare_tables(&cluster, HOME).await;
+    compare_tables(&cluster, HOME, 20).await;
 }

@@ -15,6 +15,7 @@ mod partials;
 mod pruning;
 mod ranges;
 mod sizing;
+mod summaries;
 
 pub use cache::{CacheStatistics, PartialCache};
 use cutwise_algebra::{Plan, Scan, ScanColumn};

@@ -109,6 +109,11 @@ impl<'a> PartScan<'a> {
         let mut lookup = segment.map(|segment| KeyLookup::new(segment, &conjuncts, self.filters));
         let mut blocks =
             lookup.as_mut().map_or_else(|| (0..block_count).collect(), KeyLookup::list_blocks);
+        if let Some(segment) = segment.filter(|_| part.deleted.is_some()) {
+            let get_rows = |index| segment.get_block_rows(index);
+            blocks
+                .retain(|&index| part.count_deleted_rows(get_rows(index)) < get_rows(index).len());
+        }
         if prefers_reverse_scan(self.filters) {
             blocks.reverse();
         }

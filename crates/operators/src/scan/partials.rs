@@ -24,6 +24,7 @@ use super::cache::{Partial, PartialDefinition, PartialKey};
 use super::grouped_scan::GroupedScan;
 use super::part_scanner::{PartScan, get_segment};
 use super::pruning::find_monotone_source;
+use super::summaries::aggregate_summaries;
 use super::{ScanPipeline, list_columns};
 use crate::LocalContext;
 use crate::aggregate::{Aggregation, Aggregator, aggregate_rows, create_partial_call};
@@ -55,12 +56,25 @@ pub(crate) fn aggregate_pipeline(
         context,
     };
     let parts = pipeline.get_parts(context)?;
-    if prepare_cache(&aggregation, parts, context)
-        && let Some(flow) = merge_partials(&scan, &aggregation, parts, sink)?
+    match aggregate_summaries(&scan, &aggregation, parts, sink)? {
+        Some(flow) => Ok(flow),
+        None => aggregate_with_cache(&scan, &aggregation, is_optional, parts, sink),
+    }
+}
+
+pub(super) fn aggregate_with_cache(
+    scan: &PartScan<'_>,
+    aggregation: &Aggregation,
+    is_optional: bool,
+    parts: &[Part],
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    if prepare_cache(aggregation, parts, scan.context)
+        && let Some(flow) = merge_partials(scan, aggregation, parts, sink)?
     {
         return Ok(flow);
     }
-    aggregate_parts(&scan, &aggregation, is_optional, parts, sink)
+    aggregate_parts(scan, aggregation, is_optional, parts, sink)
 }
 
 /// Caches the partials that `aggregate` would read, without merging them. Holds one partial at a time.
@@ -163,7 +177,7 @@ fn aggregate_parts<'a>(
 
 /// Returns the aggregation that computes partials, and the one that merges them. The columns of a
 /// partial are named by their positions.
-fn split_aggregation(aggregation: &Aggregation) -> (Aggregation, Aggregation) {
+pub(super) fn split_aggregation(aggregation: &Aggregation) -> (Aggregation, Aggregation) {
     let calls = aggregation.calls.iter().map(create_partial_call).collect();
     let partial = Aggregation { keys: aggregation.keys.clone(), calls };
     let key_types = aggregation.keys.iter().map(Expr::get_type);
@@ -176,12 +190,15 @@ fn split_aggregation(aggregation: &Aggregation) -> (Aggregation, Aggregation) {
     (partial, Aggregation::merge_partials(&fields, aggregation.keys.len(), functions))
 }
 
-fn list_positions(positions: std::ops::Range<usize>) -> Vec<ColumnId> {
+pub(super) fn list_positions(positions: std::ops::Range<usize>) -> Vec<ColumnId> {
     positions.map(|position| ColumnId(position as u32)).collect()
 }
 
 fn get_large_segment(part: &Part) -> Option<&Segment> {
-    get_segment(part).filter(|segment| segment.row_count() >= BLOCK_ROW_COUNT)
+    get_segment(part).filter(|segment| {
+        // Otherwise a summary covers most rows, and the others depend on the query.
+        segment.row_count() >= BLOCK_ROW_COUNT && 2 * part.count_live_rows() >= segment.row_count()
+    })
 }
 
 /// Returns `aggregation` over the rows of `part` that `scan` selects, or `None` if the part should

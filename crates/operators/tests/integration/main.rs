@@ -9,6 +9,7 @@ mod message_pass;
 mod partials;
 mod reference;
 mod spilling;
+mod summaries;
 mod text_keys;
 mod time_order;
 

@@ -10,7 +10,7 @@ use cutwise_disk::Disk;
 use cutwise_segment::SegmentId;
 use cutwise_types::{NodeId, Position, Result, SqlState};
 
-use super::index_files::{load_index, parse_index_name};
+use super::derived_files::DerivedFile;
 use super::log_format::{
     FORMAT_VERSION, Integrity, Record, decode_records, get_log_name, has_records_after_damage,
 };
@@ -88,7 +88,7 @@ fn list_segment_ids(records: &[Record]) -> BTreeSet<SegmentId> {
 }
 
 /// Opens the segments in `ids` and returns their names. Removes the other segment files of `home`,
-/// and the key indexes that are unused or damaged.
+/// and the derived files that are unused or damaged.
 fn load_segments(
     state: &CopyState,
     disk: &dyn Disk,
@@ -106,9 +106,9 @@ fn load_segments(
     for name in disk.list_files()? {
         if is_segment_name(home, &name) && !loaded_names.contains(&name) {
             state.segments.remove_file(&name);
-        } else if let Some((id, columns)) = parse_index_name(home, &name) {
+        } else if let Some((id, file)) = DerivedFile::parse_name(home, &name) {
             let segment = state.segments.find_segment(id);
-            if segment.is_none_or(|segment| load_index(disk, &name, &segment, &columns).is_err()) {
+            if segment.is_none_or(|segment| file.load_file(disk, &name, &segment).is_err()) {
                 state.segments.remove_file(&name);
             }
         }

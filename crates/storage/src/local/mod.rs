@@ -1,10 +1,10 @@
 //! One copy of a fragment on this node, whether the node is its home or a candidate.
 
 pub(crate) mod compactor;
+pub(crate) mod derived_files;
 pub(crate) mod fences;
 pub(crate) mod fetcher;
 pub(crate) mod id_sets;
-pub(crate) mod index_files;
 pub(crate) mod indexer;
 pub(crate) mod loader;
 pub(crate) mod log_format;
@@ -14,6 +14,7 @@ pub(crate) mod scrubber;
 pub(crate) mod segment_files;
 pub(crate) mod sources;
 pub(crate) mod state;
+pub(crate) mod summarizer;
 
 use std::ops::Deref;
 

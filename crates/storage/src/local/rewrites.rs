@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cutwise_segment::{PartRows, SegmentId};
+use cutwise_segment::{MIN_SUMMARIZED_ROW_COUNT, PartRows, SegmentId};
 use cutwise_types::TableId;
 use tokio::time::Instant;
 
@@ -15,8 +15,6 @@ use crate::fragment::Fragment;
 
 /// A segment is rewritten once it has lost no row between two checks.
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
-/// A smaller segment is scanned in under a millisecond, and will probably be merged.
-const MIN_ROW_COUNT: usize = 1 << 15;
 /// Deletions cause the rewriting of at most this many rows at once, and this many a second after that.
 const MAX_BURST_ROW_COUNT: f64 = (1 << 27) as f64;
 const ROWS_PER_SECOND: f64 = 10_000.0;
@@ -80,7 +78,7 @@ impl RewritePlanner {
                 let deleted_count = row_count - part.count_live_rows();
                 if !segment.has_ordered_blocks(time_column) {
                     self.due_segments.push_back((table_id, id));
-                } else if deleted_count > 0 && row_count >= MIN_ROW_COUNT {
+                } else if deleted_count > 0 && row_count >= MIN_SUMMARIZED_ROW_COUNT {
                     self.deleted_counts.insert(id, deleted_count);
                     if previous_counts.get(&id) == Some(&deleted_count)
                         && self.budget_row_count >= row_count as f64

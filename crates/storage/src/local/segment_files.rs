@@ -6,12 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_disk::Disk;
 use cutwise_runtime::{check_cancellation, run_blocking, run_compute, yield_if_preempted};
-use cutwise_segment::{KeyIndex, Segment, SegmentId};
-use cutwise_types::{Error, NodeId, Result, SqlState};
+use cutwise_segment::{KeyIndex, Segment, SegmentId, Summary};
+use cutwise_types::{Error, NodeId, Result, SqlState, TableSchema};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 
-use super::index_files::{parse_index_name, write_index};
+use super::derived_files::DerivedFile;
 
 /// Keeps the file of a segment that the log does not reference yet.
 pub(crate) type HeldSegment = Arc<Segment>;
@@ -30,6 +30,8 @@ pub(crate) struct SegmentFiles {
     pub download_lock: Arc<tokio::sync::Mutex<()>>,
     /// Notified when a segment is registered or requests an index.
     pub index_requests: Arc<Notify>,
+    /// Notified at the same times.
+    pub summary_requests: Arc<Notify>,
 }
 
 pub(crate) fn get_segment_name(home: NodeId, id: SegmentId) -> String {
@@ -43,7 +45,8 @@ pub(crate) fn is_segment_name(home: NodeId, name: &str) -> bool {
 /// Returns the segment of `home` to which the file `name` belongs, if any.
 fn parse_segment_id(home: NodeId, name: &str) -> Option<SegmentId> {
     let id = SegmentId(u128::from_str_radix(name.split(['-', '.']).nth(2)?, 16).ok()?);
-    (name == get_segment_name(home, id) || parse_index_name(home, name).is_some()).then_some(id)
+    (name == get_segment_name(home, id) || DerivedFile::parse_name(home, name).is_some())
+        .then_some(id)
 }
 
 /// Writes an encoded segment, and returns it backed by its file. Blocking.
@@ -68,14 +71,20 @@ fn create_absence_error(name: &str) -> Error {
     Error::corrupted(format!("{name} does not exist"))
 }
 
+fn check_progress() -> Result<()> {
+    yield_if_preempted();
+    check_cancellation()
+}
+
 fn is_unused(segment: &HeldSegment, used_ids: &BTreeSet<SegmentId>) -> bool {
     !used_ids.contains(&segment.id()) && Arc::strong_count(segment) == 1
 }
 
 impl SegmentFiles {
     pub fn new(home: NodeId, disk: Arc<dyn Disk>) -> Self {
-        let (registry, file_lock, download_lock, index_requests) = Default::default();
-        Self { home, disk, registry, file_lock, download_lock, index_requests }
+        let (registry, file_lock, download_lock, index_requests, summary_requests) =
+            Default::default();
+        Self { home, disk, registry, file_lock, download_lock, index_requests, summary_requests }
     }
 
     pub fn find_segment(&self, id: SegmentId) -> Option<Segment> {
@@ -144,32 +153,45 @@ impl SegmentFiles {
 
     /// Gives a registered segment an index on `columns`, unless it has one. A failure is logged.
     pub async fn build_index(&self, segment: &Segment, columns: &[usize]) {
-        if segment.can_index(columns)
-            && !segment.has_index(columns)
-            && let Err(error) = self.store_index(segment.clone(), columns.to_vec()).await
-        {
-            tracing::warn!(%error, ?segment, ?columns, "cannot build a key index");
+        if segment.can_index(columns) && !segment.has_index(columns) {
+            let (file, columns) = (DerivedFile::KeyIndex(columns.to_vec()), columns.to_vec());
+            let encode = move |segment: &Segment| {
+                KeyIndex::encode(segment, &columns, check_progress).map(Some)
+            };
+            self.build_derived_file(segment, file, encode).await;
         }
     }
 
-    async fn store_index(&self, segment: Segment, columns: Vec<usize>) -> Result<()> {
-        let check_progress = || {
-            yield_if_preempted();
-            check_cancellation()
+    /// As [`Self::build_index`].
+    pub async fn build_summary(&self, segment: &Segment, schema: Arc<TableSchema>) {
+        let encode = move |segment: &Segment| Summary::encode(segment, &schema, check_progress);
+        self.build_derived_file(segment, DerivedFile::Summary, encode).await;
+    }
+
+    async fn build_derived_file(
+        &self,
+        segment: &Segment,
+        file: DerivedFile,
+        encode: impl FnOnce(&Segment) -> Result<Option<Bytes>> + Send + 'static,
+    ) {
+        let (source, id, written_file) = (segment.clone(), segment.id(), file.clone());
+        let store_file = async {
+            let Some(bytes) = run_compute(move || encode(&source)).await? else { return Ok(()) };
+            let (files, guard) = (self.clone(), self.lock_files().await);
+            run_blocking(move || {
+                let _guard = guard;
+                match files.find_segment(id) {
+                    Some(segment) => {
+                        written_file.write_file(&*files.disk, files.home, &segment, &bytes)
+                    }
+                    None => Ok(()),
+                }
+            })
+            .await
         };
-        let (bytes, segment, columns) = run_compute(move || {
-            Ok((KeyIndex::encode(&segment, &columns, check_progress)?, segment, columns))
-        })
-        .await?;
-        let (files, guard) = (self.clone(), self.lock_files().await);
-        run_blocking(move || {
-            let _guard = guard;
-            match files.find_segment(segment.id()) {
-                Some(segment) => write_index(&*files.disk, files.home, &segment, &columns, &bytes),
-                None => Ok(()),
-            }
-        })
-        .await
+        if let Err(error) = store_file.await {
+            tracing::warn!(%error, ?segment, ?file, "cannot build a derived file");
+        }
     }
 
     pub async fn lock_files(&self) -> OwnedMutexGuard<()> {
@@ -226,7 +248,9 @@ impl SegmentFiles {
             let _guard = guard;
             ids.iter().for_each(|&id| files.remove_file(&get_segment_name(files.home, id)));
             for name in files.disk.list_files().unwrap_or_default() {
-                if parse_index_name(files.home, &name).is_some_and(|(id, _)| ids.contains(&id)) {
+                if DerivedFile::parse_name(files.home, &name)
+                    .is_some_and(|(id, _)| ids.contains(&id))
+                {
                     files.remove_file(&name);
                 }
             }
@@ -242,9 +266,10 @@ impl SegmentFiles {
     }
 
     fn register_segment(&self, segment: Segment) -> HeldSegment {
-        let requests = self.index_requests.clone();
-        requests.notify_one();
-        segment.set_index_listener(Arc::new(move || requests.notify_one()));
+        let requests = [self.index_requests.clone(), self.summary_requests.clone()];
+        let notify_tasks = move || requests.iter().for_each(|requests| requests.notify_one());
+        notify_tasks();
+        segment.set_index_listener(Arc::new(notify_tasks));
         self.registry.lock().entry(segment.id()).or_insert_with(|| Arc::new(segment)).clone()
     }
 }
