@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cutwise_types::{Batch, Result};
 
 use crate::fragment_dictionary::FragmentDictionary;
-use crate::time_order::{find_time_order, get_time_range};
+use crate::time_order::{find_time_order, get_integer_range};
 use crate::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentEncoder};
 
 /// Rows are clustered within windows of this many compressed bytes.
@@ -117,7 +117,7 @@ impl SegmentBuilder {
                 (0..run.block_count()).map(move |index| (run, readers, index))
             }));
         blocks.sort_by_key(|(run, _, index)| {
-            get_time_range(run.get_block_zone(time_column, *index)).0
+            get_integer_range(run.get_block_zone(time_column, *index)).0
         });
 
         // At most one pending block of each run has rows later than the first unread row.
@@ -152,7 +152,7 @@ fn join_column(batches: &[Batch], index: usize) -> Batch {
 /// Slightly late rows do not justify encoding everything twice.
 fn have_overlap(runs: &[Segment], time_column: usize) -> bool {
     runs.windows(2).any(|pair| {
-        let (next_min, next_max) = get_time_range(pair[1].get_zone(time_column));
-        get_time_range(pair[0].get_zone(time_column)).1 > next_min.midpoint(next_max)
+        let (next_min, next_max) = get_integer_range(pair[1].get_zone(time_column));
+        get_integer_range(pair[0].get_zone(time_column)).1 > next_min.midpoint(next_max)
     })
 }

@@ -3,12 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cutwise_encoding::{IntegerMapping, LazyTexts, decode_batch};
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Column, ColumnData, Error, Result, Value};
 
 use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
-use crate::packing::{Packing, unpack_integers};
+use crate::packing::{Packing, unpack_integers, unpack_selected_integers};
 use crate::scan_dictionary::{DictionaryId, MIN_COMMON_ENTRY_COUNT};
 use crate::stored_dictionary::StoredDictionary;
 use crate::{ScanDictionary, Segment};
@@ -81,18 +82,34 @@ impl<'a> ColumnReader<'a> {
     }
 
     pub fn read_block(&self, block_index: usize) -> Result<Column> {
-        let block = &self.layout.blocks[block_index];
-        let bytes = &block.extent.read(self.segment)?;
-        let row_count = block.zone.row_count as usize;
-        let Some(packing) = block.packing else {
-            let column = decode_single_column(bytes)?;
-            return if column.len() == row_count { Ok(column) } else { Err(create_format_error()) };
-        };
-        let bitmap_length = if block.zone.null_count == 0 { 0 } else { row_count.div_ceil(8) };
-        let (bitmap, packed) =
-            bytes.split_at_checked(bitmap_length).ok_or_else(create_format_error)?;
-        let nulls = (!bitmap.is_empty()).then(|| expand_bitmap(bitmap, row_count));
-        Ok(Column { data: self.unpack_values(packing, packed, row_count)?, nulls })
+        self.read_rows(block_index, None)
+    }
+
+    /// Whether [`Self::read_rows`] takes less time for fewer rows.
+    pub fn is_packed(&self) -> bool {
+        !matches!(self.layout.format, ColumnFormat::Batches)
+    }
+
+    /// Reads the rows of a block at the ascending `offsets`, or all its rows.
+    pub fn read_rows(&self, block_index: usize, offsets: Option<&[u32]>) -> Result<Column> {
+        if !self.is_packed() {
+            let block = &self.layout.blocks[block_index];
+            let column = decode_single_column(&block.extent.read(self.segment)?)?;
+            return match offsets {
+                _ if column.len() as u64 != block.zone.row_count => Err(create_format_error()),
+                Some(offsets) => Ok(column.take(offsets)),
+                None => Ok(column),
+            };
+        }
+        let block = read_packed_block(self.segment, self.layout, block_index)?;
+        let data = self.unpack_values(&block, offsets)?;
+        Ok(match (block.nulls, offsets) {
+            (Some(nulls), Some(offsets)) => Column::new(
+                data,
+                Some(offsets.iter().map(|&offset| nulls[offset as usize]).collect()),
+            ),
+            (nulls, _) => Column { data, nulls },
+        })
     }
 
     /// Returns `None` unless the block has texts that are in no dictionary of the segment.
@@ -125,22 +142,22 @@ impl<'a> ColumnReader<'a> {
         }
     }
 
-    fn unpack_values(&self, packing: Packing, bytes: &[u8], count: usize) -> Result<ColumnData> {
+    fn unpack_values(&self, block: &PackedBlock, offsets: Option<&[u32]>) -> Result<ColumnData> {
         // A checksum covers the indexes. Clamping keeps them in bounds without a branch.
         Ok(match (&self.layout.format, &self.dictionary) {
             (ColumnFormat::Direct(mapping), None) => {
-                mapping.restore_values(unpack_integers(packing, bytes, count, |value| value)?)
+                mapping.restore_values(block.unpack_rows(offsets, |value| value)?)
             }
             (ColumnFormat::IntegerDictionary(mapping, _), Some(Dictionary::Integers(entries))) => {
                 let entries = entries.as_slice();
                 let last_index = entries.len().checked_sub(1).ok_or_else(create_format_error)?;
                 let get_entry = move |index| entries[(index as usize).min(last_index)];
-                mapping.restore_values(unpack_integers(packing, bytes, count, get_entry)?)
+                mapping.restore_values(block.unpack_rows(offsets, get_entry)?)
             }
             (_, Some(Dictionary::Texts(texts))) if !texts.is_empty() => {
                 let last_code = texts.len() as u32 - 1;
                 let to_code = move |index| (index as u32).min(last_code);
-                let codes = unpack_integers(packing, bytes, count, to_code)?;
+                let codes = block.unpack_rows(offsets, to_code)?;
                 ColumnData::Text { dictionary: texts.clone(), codes }
             }
             (_, Some(Dictionary::Ids { ids, first_index })) => {
@@ -149,19 +166,19 @@ impl<'a> ColumnReader<'a> {
                 let get_id = move |index: i64| {
                     i64::from(ids[(index.wrapping_sub(first_index) as usize).min(last_index)])
                 };
-                ColumnData::Integer(unpack_integers(packing, bytes, count, get_id)?)
+                ColumnData::Integer(block.unpack_rows(offsets, get_id)?)
             }
             (_, &Some(Dictionary::ConsecutiveIds { last_id, first_index })) => {
                 let get_id = move |index: i64| {
                     i64::from(last_id.min(index.wrapping_sub(first_index) as u32))
                 };
-                ColumnData::Integer(unpack_integers(packing, bytes, count, get_id)?)
+                ColumnData::Integer(block.unpack_rows(offsets, get_id)?)
             }
             (_, Some(Dictionary::CommonTexts { texts, codes })) => {
                 let codes = codes.as_slice();
                 let last_index = codes.len().checked_sub(1).ok_or_else(create_format_error)?;
                 let get_code = move |index| codes[(index as usize).min(last_index)];
-                let codes = unpack_integers(packing, bytes, count, get_code)?;
+                let codes = block.unpack_rows(offsets, get_code)?;
                 ColumnData::Text { dictionary: texts.clone(), codes }
             }
             _ => return Err(create_format_error()),
@@ -178,6 +195,46 @@ impl Segment {
     }
 }
 
+/// The verified bytes of a block of integers.
+pub(crate) struct PackedBlock {
+    pub packing: Packing,
+    pub bytes: Bytes,
+    pub row_count: usize,
+    pub nulls: Option<Vec<bool>>,
+}
+
+impl PackedBlock {
+    #[inline]
+    fn unpack_rows<T: Copy>(
+        &self,
+        offsets: Option<&[u32]>,
+        convert: impl Fn(i64) -> T + Copy,
+    ) -> Result<Vec<T>> {
+        let Some(offsets) = offsets else {
+            return unpack_integers(self.packing, &self.bytes, self.row_count, convert);
+        };
+        Ok(map_slice(
+            &unpack_selected_integers(self.packing, &self.bytes, self.row_count, offsets)?,
+            convert,
+        ))
+    }
+}
+
+pub(crate) fn read_packed_block(
+    segment: &Segment,
+    layout: &ColumnLayout,
+    block_index: usize,
+) -> Result<PackedBlock> {
+    let block = &layout.blocks[block_index];
+    let (mut bytes, row_count) = (block.extent.read(segment)?, block.zone.row_count as usize);
+    let bitmap_length = if block.zone.null_count == 0 { 0 } else { row_count.div_ceil(8) };
+    let packing =
+        block.packing.filter(|_| bitmap_length <= bytes.len()).ok_or_else(create_format_error)?;
+    let nulls =
+        (bitmap_length > 0).then(|| expand_bitmap(&bytes.split_to(bitmap_length), row_count));
+    Ok(PackedBlock { packing, bytes, row_count, nulls })
+}
+
 fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {
     let expand_byte = |byte: u8| std::array::from_fn::<_, 8, _>(|index| byte >> index & 1 == 1);
     let mut flags = map_slice(bitmap, expand_byte).into_flattened();
@@ -186,7 +243,7 @@ fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {
 }
 
 /// Returns the range of a column's integers, if they repeat and fill at least half of it.
-fn find_dense_range(layout: &ColumnLayout) -> Option<RangeInclusive<i64>> {
+pub(crate) fn find_dense_range(layout: &ColumnLayout) -> Option<RangeInclusive<i64>> {
     let ColumnFormat::Direct(IntegerMapping::Integer) = layout.format else { return None };
     let (min, max) = layout.zone.range.as_ref()?;
     let (min, max) = (min.as_integer()?, max.as_integer()?);

@@ -3,10 +3,12 @@
 //! This crate performs no I/O. crates/segment/README.md describes the bytes.
 
 mod builder;
+mod code_filter;
 mod column_reader;
 mod column_writer;
 mod digest;
 mod encoder;
+mod file_slice;
 mod fragment_dictionary;
 mod index_set;
 mod key_index;
@@ -15,6 +17,7 @@ mod packing;
 mod permutation;
 mod recent_dictionaries;
 mod row_ids;
+mod row_index;
 mod scan_dictionary;
 mod segment;
 mod shared_dictionary;
@@ -26,12 +29,14 @@ mod time_order;
 mod zone;
 
 pub use builder::SegmentBuilder;
+pub use code_filter::{CodeFilter, CodedColumn};
 pub use column_reader::ColumnReader;
 pub use column_writer::MAX_TEXT_DICTIONARY_LENGTH;
 pub use digest::{DigestCache, PrefixVersion, RowDigest};
 pub use encoder::SegmentEncoder;
 pub use index_set::IndexListener;
 pub use key_index::{KeyHashes, KeyIndex};
+pub use row_index::RowIndex;
 pub use scan_dictionary::ScanDictionary;
 pub use segment::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentId};
 pub use sketch::DistinctSketch;

@@ -160,3 +160,49 @@ pub(crate) fn unpack_integers<T: Copy>(
     }
     Ok(values)
 }
+
+/// Decodes the integers at the ascending `rows`, and only the groups that have one if it can.
+pub(crate) fn unpack_selected_integers(
+    packing: Packing,
+    bytes: &[u8],
+    row_count: usize,
+    rows: &[u32],
+) -> Result<Vec<i64>> {
+    let (base, step, width, low_bytes) = match packing {
+        Packing::Bits { base, width: 0, .. } => return Ok(vec![base; rows.len()]),
+        Packing::Bits { base, step, width: width @ 1..=32, is_delta: false } => {
+            (base, step, width, 0)
+        }
+        Packing::WideBits { base, step, width: width @ 1..=32 } => {
+            (base, step, width, 4 * GROUP_LENGTH)
+        }
+        Packing::Plain if bytes.len() == 8 * row_count => {
+            let words = bytes.as_chunks().0;
+            return Ok(rows.iter().map(|&row| i64::from_le_bytes(words[row as usize])).collect());
+        }
+        _ => {
+            let values = unpack_integers(packing, bytes, row_count, |value| value)?;
+            return Ok(rows.iter().map(|&row| values[row as usize]).collect());
+        }
+    };
+    let (packer, packed_bytes) = (BitPacker8x::new(), GROUP_LENGTH * usize::from(width) / 8);
+    let (mut values, mut offsets) = (Vec::with_capacity(rows.len()), [0; GROUP_LENGTH]);
+    let get_group = |row: u32| row as usize / GROUP_LENGTH;
+    for rows in rows.chunk_by(|&left, &right| get_group(left) == get_group(right)) {
+        let group = bytes.chunks_exact(packed_bytes + low_bytes).nth(get_group(rows[0]));
+        let group = group
+            .ok_or_else(|| Error::corrupted(format!("a segment block lacks row {}", rows[0])))?;
+        packer.decompress(&group[..packed_bytes], &mut offsets, width);
+        values.extend(rows.iter().map(|&row| {
+            let index = row as usize % GROUP_LENGTH;
+            let offset = match group[packed_bytes..].as_chunks().0.get(index) {
+                Some(&low) => {
+                    u64::from(offsets[index]) << u32::BITS | u64::from(u32::from_le_bytes(low))
+                }
+                None => offsets[index].into(),
+            };
+            base.wrapping_add_unsigned(step.wrapping_mul(offset))
+        }));
+    }
+    Ok(values)
+}

@@ -15,6 +15,8 @@ use crate::{ScanDictionary, Segment};
 
 /// A larger dictionary does not stay with its segment, so that open segments hold little memory.
 const MAX_CACHED_DICTIONARY_BYTES: usize = 512 << 10;
+/// The next segment probably has the same dictionary, and a smaller one decodes in microseconds.
+const MIN_RETAINED_DICTIONARY_BYTES: usize = 16 << 10;
 /// The texts of a larger dictionary hardly repeat, so common codes would cost more than they save.
 const MAX_MERGED_ENTRY_COUNT: u64 = 1 << 18;
 
@@ -54,10 +56,12 @@ impl<'a> StoredDictionary<'a> {
             return Ok(dictionary);
         }
         let (dictionary, byte_count) = self.decode_entries()?;
+        if byte_count >= MIN_RETAINED_DICTIONARY_BYTES {
+            retain_dictionary(self.hash, &dictionary, byte_count);
+        }
         if byte_count <= MAX_CACHED_DICTIONARY_BYTES {
             return Ok(self.layout.cached_dictionary.get_or_init(|| dictionary).clone());
         }
-        retain_dictionary(self.hash, &dictionary, byte_count);
         Ok(dictionary)
     }
 

@@ -25,8 +25,8 @@ pub fn find_key_order<Key: Ord + Copy>(keys: &[Key]) -> Option<Vec<u32>> {
     Some(pairs.iter().map(|pair| pair.1).collect())
 }
 
-/// NULL counts as the greatest time.
-pub(crate) fn get_time_range(zone: Option<&Zone>) -> (i64, i64) {
+/// NULL counts as the greatest value.
+pub(crate) fn get_integer_range(zone: Option<&Zone>) -> (i64, i64) {
     let range = zone.and_then(|zone| zone.range.as_ref());
     range
         .and_then(|(min, max)| min.as_integer().zip(max.as_integer()))
@@ -36,7 +36,7 @@ pub(crate) fn get_time_range(zone: Option<&Zone>) -> (i64, i64) {
 impl Segment {
     /// Whether the zone maps show that no block has a time before that of an earlier block.
     pub fn has_ordered_blocks(&self, time_column: usize) -> bool {
-        let get_range = |index| get_time_range(self.get_block_zone(time_column, index));
+        let get_range = |index| get_integer_range(self.get_block_zone(time_column, index));
         (1..self.block_count()).all(|index| get_range(index - 1).1 <= get_range(index).0)
     }
 }

@@ -4,6 +4,7 @@
 //! So equal computations of different queries have equal expressions, and can share partials.
 
 mod cache;
+mod code_filters;
 mod dense_key;
 mod grouped_scan;
 mod key_encoder;

@@ -14,8 +14,10 @@ use cutwise_expression::{ColumnId, Expr, evaluate_predicate};
 use cutwise_segment::{
     BLOCK_ROW_COUNT, ColumnReader, Part, PartRows, ScanDictionary, Segment, Zone,
 };
-use cutwise_types::{Batch, Column, ColumnData, Result};
+use cutwise_types::simd::map_slice;
+use cutwise_types::{Batch, Column, ColumnData, Result, find_set_indexes};
 
+use super::code_filters::{Condition, ScanFilters, SegmentFilters};
 use super::key_encoder::{FIRST_ENCODED_COLUMN, KeyEncoder};
 use super::key_lookup::KeyLookup;
 use super::pruning::simplify_conjuncts;
@@ -28,18 +30,21 @@ use crate::stream::{Flow, Sink, try_continue};
 
 /// A runtime filter that passed over half of a block's rows is not tried for this many blocks.
 const FILTER_BACKOFF_BLOCK_COUNT: u32 = 31;
+/// Only the selected rows of a packed column are decoded if they are at most one in this many.
+const SPARSE_SELECTION_RATIO: usize = 8;
 /// Progress is reported after this many blocks.
 const PROGRESS_BLOCK_COUNT: usize = 15;
 
 /// What a scan keeps from one part to the next.
 pub(super) struct ScanState<'a> {
     dictionaries: BTreeMap<ColumnId, ScanDictionary>,
+    code_filters: ScanFilters,
     encoders: &'a [RefCell<KeyEncoder>],
 }
 
 impl<'a> ScanState<'a> {
     pub fn new(encoders: &'a [RefCell<KeyEncoder>]) -> Self {
-        Self { dictionaries: BTreeMap::new(), encoders }
+        Self { dictionaries: BTreeMap::new(), code_filters: ScanFilters::default(), encoders }
     }
 
     /// Returns the encoder that outputs column `id`, if there is one.
@@ -52,12 +57,18 @@ impl<'a> ScanState<'a> {
 pub(super) struct OpenPart<'a> {
     part: &'a Part,
     columns: Vec<OpenColumn<'a>>,
+    code_filters: SegmentFilters<'a>,
     backoff_counts: Vec<u32>,
 }
 
 impl<'a> OpenPart<'a> {
     pub fn new(part: &'a Part, filter_count: usize) -> Self {
-        Self { part, columns: Vec::new(), backoff_counts: vec![0; filter_count] }
+        Self {
+            part,
+            columns: Vec::new(),
+            code_filters: SegmentFilters::default(),
+            backoff_counts: vec![0; filter_count],
+        }
     }
 }
 
@@ -151,11 +162,12 @@ impl<'a> PartScan<'a> {
         };
         let mut reader = BlockReader::new(open.part, state);
         reader.columns = std::mem::take(&mut open.columns);
+        reader.code_filters = std::mem::take(&mut open.code_filters);
         reader.start_block(block_index);
         reader.apply_conjuncts(&conjuncts)?;
         reader.apply_filters(self.filters, &mut open.backoff_counts)?;
         let rows = (reader.count_selected_rows() > 0).then(|| reader.finish_block(self.columns));
-        open.columns = reader.columns;
+        (open.columns, open.code_filters) = (reader.columns, reader.code_filters);
         rows.transpose()
     }
 
@@ -223,6 +235,7 @@ struct BlockReader<'a, 'r, 's> {
     part: &'a Part,
     state: &'r mut ScanState<'s>,
     columns: Vec<OpenColumn<'a>>,
+    code_filters: SegmentFilters<'a>,
     rows: Range<usize>,
     /// Ascending offsets from `rows.start`, or `None` for all rows.
     selection: Option<Vec<u32>>,
@@ -240,11 +253,20 @@ enum Block {
     Values(Arc<Column>),
     /// Building a text costs more than decoding it, so only the selected rows become values.
     Texts(Rc<LazyTexts>),
+    /// Only the selected rows, so it is not kept.
+    SelectedValues(Arc<Column>),
 }
 
 impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
     fn new(part: &'a Part, state: &'r mut ScanState<'s>) -> Self {
-        Self { part, state, columns: Vec::new(), rows: 0..0, selection: None }
+        Self {
+            part,
+            state,
+            columns: Vec::new(),
+            code_filters: SegmentFilters::default(),
+            rows: 0..0,
+            selection: None,
+        }
     }
 
     fn start_block(&mut self, block_index: usize) {
@@ -268,7 +290,9 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
 
     fn apply_conjuncts(&mut self, conjuncts: &[&Expr]) -> Result<()> {
         for &conjunct in conjuncts {
-            if self.count_selected_rows() > 0 {
+            if self.count_selected_rows() > 0
+                && !self.apply_to_codes(Condition::Conjunct(conjunct))?
+            {
                 let ids = list_columns([conjunct]);
                 let positions = evaluate_predicate(conjunct, &ids, &self.read_columns(&ids)?)?;
                 self.narrow_selection(positions);
@@ -287,11 +311,19 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
             let row_count = self.count_selected_rows();
             if *backoff_count > 0 {
                 *backoff_count -= 1;
+            } else if row_count > 0
+                && filter.get_keys().is_some()
+                && self.apply_to_codes(Condition::Keys(filter))?
+            {
+                if 2 * self.count_selected_rows() > row_count {
+                    *backoff_count = FILTER_BACKOFF_BLOCK_COUNT;
+                }
             } else if row_count > 0 && !filter.is_threshold() {
                 let positions = match self.decode_block(filter.column, true)? {
                     Block::Texts(texts) => {
                         filter.select_text_hashes(&texts.hash_rows(&self.list_selected_rows()))
                     }
+                    Block::SelectedValues(values) => filter.select_candidates(&values)?,
                     Block::Values(_) => {
                         filter.select_candidates(&self.read_column(filter.column)?)?
                     }
@@ -305,6 +337,37 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
             }
         }
         Ok(())
+    }
+
+    /// Returns false, and does nothing, if `condition` must be evaluated on values.
+    fn apply_to_codes(&mut self, condition: Condition<'_>) -> Result<bool> {
+        let Some(segment) = get_segment(self.part).filter(|_| !self.has_few_selected_rows()) else {
+            return Ok(false);
+        };
+        let (block_index, row_count) =
+            (self.rows.start / BLOCK_ROW_COUNT, self.count_selected_rows());
+        let rows = self.code_filters.find_rows(
+            segment,
+            block_index,
+            condition,
+            row_count,
+            &mut self.state.code_filters,
+        )?;
+        let Some(mut rows) = rows else { return Ok(false) };
+        if let Some(selection) = &self.selection {
+            let mut is_selected = [false; BLOCK_ROW_COUNT];
+            selection.iter().for_each(|&row| is_selected[row as usize] = true);
+            rows = take_indexes(
+                &rows,
+                &find_set_indexes(&map_slice(&rows, |row| is_selected[row as usize])),
+            );
+        }
+        self.selection = Some(rows).filter(|rows| rows.len() < self.rows.len());
+        Ok(true)
+    }
+
+    fn has_few_selected_rows(&self) -> bool {
+        SPARSE_SELECTION_RATIO * self.count_selected_rows() <= self.rows.len()
     }
 
     /// `positions` are indexes into the current selection.
@@ -325,7 +388,7 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
     /// Returns the selected rows of a column.
     fn read_column(&mut self, id: ColumnId) -> Result<Arc<Column>> {
         Ok(match (self.decode_block(id, self.selection.is_some())?, &self.selection) {
-            (Block::Values(values), None) => values,
+            (Block::Values(values), None) | (Block::SelectedValues(values), _) => values,
             (Block::Values(values), Some(rows)) => Arc::new(values.take(rows)),
             (Block::Texts(texts), _) => Arc::new(texts.take_rows(&self.list_selected_rows())),
         })
@@ -368,6 +431,12 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
         {
             let values = self.decode_column(stored_id, column.reader.as_ref())?;
             Block::Values(Arc::new(encoder.borrow_mut().encode_column(&values)))
+        } else if let Some(reader) = column.reader.as_ref().filter(|reader| reader.is_packed())
+            && self.has_few_selected_rows()
+        {
+            let values =
+                reader.read_rows(self.rows.start / BLOCK_ROW_COUNT, self.selection.as_deref())?;
+            return Ok(Block::SelectedValues(Arc::new(values)));
         } else if let Some(reader) = column.reader.as_ref().filter(|_| is_lazy)
             && let Some(texts) = reader.read_lazy_texts(self.rows.start / BLOCK_ROW_COUNT)?
         {

@@ -1,3 +1,4 @@
+mod code_filters;
 mod differential;
 mod exact_sums;
 mod generator;

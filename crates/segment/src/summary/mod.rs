@@ -16,6 +16,7 @@ use cutwise_disk::FileReader;
 use cutwise_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::file_slice::FileSlice;
 use crate::{Segment, SegmentId};
 
 /// A smaller segment is scanned in a fraction of a millisecond, and will probably be merged.
@@ -137,22 +138,5 @@ impl Summary {
             [footer.len() as u32, crc32fast::hash(&footer)].map(u32::to_le_bytes).as_flattened(),
         );
         output.into()
-    }
-}
-
-struct FileSlice {
-    file: Arc<dyn FileReader>,
-    range: Range<usize>,
-}
-
-impl FileReader for FileSlice {
-    fn get_length(&self) -> usize {
-        self.range.len()
-    }
-
-    fn read_range(&self, range: Range<usize>) -> Result<Bytes> {
-        let [start, end] =
-            [range.start, range.end].map(|offset| self.range.start.saturating_add(offset));
-        self.file.read_range(start..end)
     }
 }

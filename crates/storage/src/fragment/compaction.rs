@@ -21,11 +21,13 @@ const FLUSH_BYTES: usize = 256 << 10;
 
 /// Each merge has at least this many inputs, which bounds how often a row is rewritten.
 const MIN_MERGED_PART_COUNT: usize = 4;
+/// Two inputs suffice for a segment of this size, which is never merged again.
+const MIN_FINAL_ROW_COUNT: usize = SEGMENT_ROW_COUNT / 4 * 3;
 /// A part this small joins a merge whatever the size of the other inputs.
 const SMALL_PART_ROW_COUNT: u64 = 256;
 /// The most absent row ids between two parts that a merge fills with deleted rows.
 const MAX_FILLED_GAP: u64 = 4096;
-const MAX_MERGED_BYTES: usize = 16 << 20;
+const MAX_MERGED_BYTES: usize = 24 << 20;
 /// A merge decodes one column at a time. That of several parts takes at most this much memory.
 const MAX_DECODED_BYTES: usize = 64 << 20;
 /// It also takes at most the memory limit divided by this, unless that is below `MIN_DECODED_BYTES`.
@@ -46,7 +48,11 @@ fn should_flush(batch: &Batch) -> bool {
 pub(crate) fn plan_merge(table: &Table, memory: &MemoryBudget) -> Option<Range<usize>> {
     (0..table.parts.len()).rev().find_map(|last_index| {
         let run = extend_run(table, last_index, compute_max_decoded_bytes(memory));
-        if run.len() >= MIN_MERGED_PART_COUNT {
+        let row_counts =
+            table.parts[run.clone()].iter().map(|stored| stored.part.count_live_rows());
+        if run.len() >= MIN_MERGED_PART_COUNT
+            || run.len() > 1 && row_counts.sum::<usize>() >= MIN_FINAL_ROW_COUNT
+        {
             return Some(run);
         }
         should_rewrite(&table.parts[last_index]).then_some(last_index..last_index + 1)

@@ -1,4 +1,4 @@
-//! The task that builds the key indexes that primary keys need and that scans have requested.
+//! The task that builds the indexes that primary keys need and that scans have requested.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -37,6 +37,9 @@ pub(crate) async fn run_indexer(context: Arc<Context>, copy: Arc<LocalCopy>) {
                 }
                 for columns in requests {
                     copy.segments.build_index(segment, &columns).await;
+                }
+                for column in segment.take_row_index_requests() {
+                    copy.segments.build_row_index(segment, column).await;
                 }
             }
         }

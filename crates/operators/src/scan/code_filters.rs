@@ -1,0 +1,172 @@
+//! Applies a conjunct or a join's keys to the codes of a column, without decoding its values.
+//!
+//! The condition is evaluated on the dictionary once it has been evaluated on as many rows, and the
+//! result serves each later segment with the same dictionary.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use cutwise_expression::{Expr, evaluate_predicate};
+use cutwise_segment::{BLOCK_ROW_COUNT, CodeFilter, CodedColumn, Segment};
+use cutwise_types::{Batch, Column, Result};
+
+use super::list_columns;
+use crate::runtime_filter::RuntimeFilter;
+
+#[derive(Clone, Copy)]
+pub(super) enum Condition<'a> {
+    Conjunct(&'a Expr),
+    /// Has [`RuntimeFilter::get_keys`].
+    Keys(&'a RuntimeFilter),
+}
+
+/// The last filter that a scan has built for each condition.
+#[derive(Default)]
+pub(super) struct ScanFilters {
+    conjuncts: Vec<(Expr, Rc<CodeFilter>)>,
+    keys: Vec<(Arc<Column>, Rc<CodeFilter>)>,
+}
+
+/// The conditions on one segment. Each must outlive this, because its address identifies it.
+#[derive(Default)]
+pub(super) struct SegmentFilters<'a>(Vec<(usize, Option<ColumnFilter<'a>>)>);
+
+struct ColumnFilter<'a> {
+    column: CodedColumn<'a>,
+    filter: Option<Rc<CodeFilter>>,
+    /// The rows that were tested without `filter`.
+    tested_row_count: usize,
+    /// All rows of the segment that pass, if an index has them.
+    indexed_rows: Option<Vec<u32>>,
+}
+
+impl Condition<'_> {
+    fn get_address(self) -> usize {
+        match self {
+            Self::Conjunct(conjunct) => std::ptr::from_ref(conjunct).addr(),
+            Self::Keys(filter) => std::ptr::from_ref(filter).addr(),
+        }
+    }
+
+    fn find_column(self) -> Option<usize> {
+        match self {
+            Self::Conjunct(conjunct) => {
+                Some(<[_; 1]>::try_from(list_columns([conjunct])).ok()?[0].0 as usize)
+            }
+            Self::Keys(filter) => Some(filter.column.0 as usize),
+        }
+    }
+
+    /// Returns `None` after an error, which may come from a value that no selected row has.
+    fn select_values(self, values: Arc<Column>) -> Option<Vec<u32>> {
+        match self {
+            Self::Conjunct(conjunct) => {
+                let batch = Batch { row_count: values.len(), columns: vec![values] };
+                evaluate_predicate(conjunct, &list_columns([conjunct]), &batch).ok()
+            }
+            Self::Keys(filter) => filter.select_rows(&values).ok()?,
+        }
+    }
+}
+
+impl ScanFilters {
+    fn find_filter(&self, condition: Condition<'_>) -> Option<&Rc<CodeFilter>> {
+        match condition {
+            Condition::Conjunct(conjunct) => {
+                Some(&self.conjuncts.iter().find(|entry| entry.0 == *conjunct)?.1)
+            }
+            Condition::Keys(filter) => {
+                let keys = filter.get_keys()?;
+                Some(&self.keys.iter().find(|entry| Arc::ptr_eq(&entry.0, keys))?.1)
+            }
+        }
+    }
+
+    fn store_filter(&mut self, condition: Condition<'_>, code_filter: Rc<CodeFilter>) {
+        match condition {
+            Condition::Conjunct(conjunct) => {
+                self.conjuncts.retain(|entry| entry.0 != *conjunct);
+                self.conjuncts.push((conjunct.clone(), code_filter));
+            }
+            Condition::Keys(filter) => {
+                let Some(keys) = filter.get_keys() else { return };
+                self.keys.retain(|entry| !Arc::ptr_eq(&entry.0, keys));
+                self.keys.push((keys.clone(), code_filter));
+            }
+        }
+    }
+}
+
+impl<'a> SegmentFilters<'a> {
+    /// Returns the offsets of the rows of a block that satisfy `condition`, or `None` if the caller
+    /// must test its `row_count` selected rows itself.
+    pub fn find_rows(
+        &mut self,
+        segment: &'a Segment,
+        block_index: usize,
+        condition: Condition<'_>,
+        row_count: usize,
+        scan_filters: &mut ScanFilters,
+    ) -> Result<Option<Vec<u32>>> {
+        let address = condition.get_address();
+        let index = self.0.iter().position(|entry| entry.0 == address).unwrap_or(self.0.len());
+        if index == self.0.len() {
+            self.0.push((address, ColumnFilter::open(segment, condition, scan_filters)?));
+        }
+        let slot = &mut self.0[index].1;
+        let Some(state) = slot else { return Ok(None) };
+        if state.filter.is_none() {
+            state.tested_row_count += row_count;
+            if state.tested_row_count < state.column.estimate_entry_count()
+                && !state.column.has_row_index()
+            {
+                return Ok(None);
+            }
+            let Some(filter) =
+                state.column.create_filter(|values| condition.select_values(values))?.map(Rc::new)
+            else {
+                *slot = None;
+                return Ok(None);
+            };
+            scan_filters.store_filter(condition, filter.clone());
+            state.set_filter(filter);
+        }
+        state.find_rows(block_index)
+    }
+}
+
+impl<'a> ColumnFilter<'a> {
+    fn open(
+        segment: &'a Segment,
+        condition: Condition<'_>,
+        scan_filters: &ScanFilters,
+    ) -> Result<Option<Self>> {
+        let Some(index) = condition.find_column() else { return Ok(None) };
+        Ok(segment.open_coded_column(index)?.map(|column| {
+            let mut state = Self { column, filter: None, tested_row_count: 0, indexed_rows: None };
+            if let Some(filter) =
+                scan_filters.find_filter(condition).filter(|filter| state.column.can_apply(filter))
+            {
+                state.set_filter(filter.clone());
+            }
+            state
+        }))
+    }
+
+    fn set_filter(&mut self, filter: Rc<CodeFilter>) {
+        self.indexed_rows = self.column.find_indexed_rows(&filter);
+        self.filter = Some(filter);
+    }
+
+    fn find_rows(&self, block_index: usize) -> Result<Option<Vec<u32>>> {
+        let Some(filter) = &self.filter else { return Ok(None) };
+        let Some(rows) = &self.indexed_rows else {
+            self.column.record_block_scan(filter);
+            return self.column.find_rows(block_index, filter).map(Some);
+        };
+        let start = (block_index * BLOCK_ROW_COUNT) as u32;
+        let offsets =
+            rows[rows.partition_point(|&row| row < start)..].iter().map(|row| row - start);
+        Ok(Some(offsets.take_while(|&offset| offset < BLOCK_ROW_COUNT as u32).collect()))
+    }
+}

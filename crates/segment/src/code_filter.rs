@@ -1,0 +1,176 @@
+//! Selects rows by the codes of a column, for a condition that was evaluated once for each value.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use cutwise_encoding::IntegerMapping;
+use cutwise_types::simd::extend_with_pairs;
+use cutwise_types::{Column, ColumnData, Result, find_set_indexes};
+
+use crate::Segment;
+use crate::column_reader::{create_format_error, find_dense_range, read_packed_block};
+use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
+use crate::packing::unpack_integers;
+use crate::scan_dictionary::DictionaryId;
+use crate::stored_dictionary::StoredDictionary;
+
+/// A larger dictionary is slow to decode, and its values hardly repeat.
+const MAX_ENTRY_COUNT: u64 = 1 << 17;
+
+/// A column of integers or texts whose blocks hold indexes into a dictionary or a dense range.
+pub struct CodedColumn<'a> {
+    pub(crate) segment: &'a Segment,
+    pub(crate) index: usize,
+    pub(crate) layout: &'a ColumnLayout,
+    entries: Entries<'a>,
+}
+
+enum Entries<'a> {
+    Range(RangeInclusive<i64>),
+    Stored(StoredDictionary<'a>),
+}
+
+/// The codes that satisfy a condition. It serves every segment with the same dictionary.
+pub struct CodeFilter {
+    dictionary: DictionaryId,
+    /// By code.
+    is_selected: Vec<bool>,
+    pub(crate) selected_codes: Vec<u32>,
+    pub(crate) selects_nulls: bool,
+}
+
+impl Segment {
+    pub fn open_coded_column(&self, index: usize) -> Result<Option<CodedColumn<'_>>> {
+        let layout = self.get_layout(index);
+        let Some(layout) =
+            layout.filter(|layout| layout.sketch.estimate_count() <= MAX_ENTRY_COUNT)
+        else {
+            return Ok(None);
+        };
+        let entries = match layout.format {
+            ColumnFormat::IntegerDictionary(IntegerMapping::Integer, _)
+            | ColumnFormat::TextDictionary(_) => {
+                StoredDictionary::read(layout, self)?.map(Entries::Stored)
+            }
+            _ => find_dense_range(layout).map(Entries::Range),
+        };
+        Ok(entries.map(|entries| CodedColumn { segment: self, index, layout, entries }))
+    }
+}
+
+impl CodedColumn<'_> {
+    pub fn estimate_entry_count(&self) -> usize {
+        self.layout.sketch.estimate_count() as usize
+    }
+
+    pub fn can_apply(&self, filter: &CodeFilter) -> bool {
+        filter.dictionary == self.get_dictionary_id()
+    }
+
+    fn get_dictionary_id(&self) -> DictionaryId {
+        match &self.entries {
+            Entries::Range(range) => DictionaryId::Range(range.clone()),
+            Entries::Stored(stored) => DictionaryId::Stored(stored.hash),
+        }
+    }
+
+    /// Returns the integer that a block stores for the code zero.
+    pub(crate) fn get_first_integer(&self) -> i64 {
+        if let Entries::Range(range) = &self.entries { *range.start() } else { 0 }
+    }
+
+    /// `select_values` returns the indexes of the values that pass, or `None` if it cannot tell.
+    pub fn create_filter(
+        &self,
+        select_values: impl Fn(Arc<Column>) -> Option<Vec<u32>>,
+    ) -> Result<Option<CodeFilter>> {
+        let entries = Arc::new(Column::from(match &self.entries {
+            Entries::Range(range) => ColumnData::Integer(range.clone().collect()),
+            Entries::Stored(stored) => match stored.decode_with_caches()? {
+                Dictionary::Integers(entries) => ColumnData::Integer(Arc::unwrap_or_clone(entries)),
+                Dictionary::Texts(texts) => {
+                    ColumnData::Text { codes: (0..texts.len() as u32).collect(), dictionary: texts }
+                }
+                _ => return Err(create_format_error()),
+            },
+        }));
+        if entries.is_empty() {
+            return Ok(None);
+        }
+        let null = Arc::new(Column::new(entries.data.take(&[0]), Some(vec![true])));
+        let mut is_selected = vec![false; entries.len()];
+        Ok(select_values(entries).zip(select_values(null)).map(|(selected_codes, null_rows)| {
+            selected_codes.iter().for_each(|&code| is_selected[code as usize] = true);
+            CodeFilter {
+                dictionary: self.get_dictionary_id(),
+                is_selected,
+                selected_codes,
+                selects_nulls: !null_rows.is_empty(),
+            }
+        }))
+    }
+
+    /// Returns the offsets of the rows of a block that pass `filter`, deleted ones included.
+    pub fn find_rows(&self, block_index: usize, filter: &CodeFilter) -> Result<Vec<u32>> {
+        if filter.selected_codes.is_empty() && !filter.selects_nulls {
+            return Ok(Vec::new());
+        }
+        let (block, first_integer) =
+            (read_packed_block(self.segment, self.layout, block_index)?, self.get_first_integer());
+        let mut flags = match filter.selected_codes[..] {
+            [first, .., last] | [first @ last]
+                if (last - first) as usize + 1 == filter.selected_codes.len() =>
+            {
+                let (start, span) =
+                    (first_integer.wrapping_add(first.into()), u64::from(last - first));
+                unpack_integers(block.packing, &block.bytes, block.row_count, move |value| {
+                    value.wrapping_sub(start) as u64 <= span
+                })?
+            }
+            _ => {
+                let (table, last_code) =
+                    (filter.is_selected.as_slice(), filter.is_selected.len() - 1);
+                let is_selected = move |value: i64| {
+                    table[(value.wrapping_sub(first_integer) as usize).min(last_code)]
+                };
+                unpack_integers(block.packing, &block.bytes, block.row_count, is_selected)?
+            }
+        };
+        if let Some(nulls) = &block.nulls {
+            let (code_flags, selects_nulls) = (std::mem::take(&mut flags), filter.selects_nulls);
+            extend_with_pairs(&mut flags, &code_flags, nulls, move |flag, is_null| {
+                if is_null { selects_nulls } else { flag }
+            });
+        }
+        Ok(if filter.is_selective() {
+            find_sparse_indexes(&flags)
+        } else {
+            find_set_indexes(&flags)
+        })
+    }
+}
+
+impl CodeFilter {
+    /// Whether under one code in 128 passes.
+    pub(crate) fn is_selective(&self) -> bool {
+        !self.selects_nulls && 128 * self.selected_codes.len() <= self.is_selected.len()
+    }
+}
+
+/// As [`find_set_indexes`], and faster if most groups of 32 flags have none set.
+fn find_sparse_indexes(flags: &[bool]) -> Vec<u32> {
+    const GROUP_LENGTH: usize = 32;
+    let (groups, remainder) = flags.as_chunks::<GROUP_LENGTH>();
+    let mut indexes = Vec::new();
+    let mut append_indexes = |group_index: usize, group: &[bool]| {
+        let rows = ((group_index * GROUP_LENGTH) as u32..).zip(group);
+        indexes.extend(rows.filter(|(_, flag)| **flag).map(|(row, _)| row));
+    };
+    for (index, group) in
+        groups.iter().enumerate().filter(|(_, group)| **group != [false; GROUP_LENGTH])
+    {
+        append_indexes(index, group);
+    }
+    append_indexes(groups.len(), remainder);
+    indexes
+}
