@@ -112,7 +112,7 @@ async fn run_on_home(cluster: &TestCluster, statement: &str) -> Vec<String> {
 /// A row in 50 is up to three days late, and a row in 500 has no time. Times are tied.
 async fn insert_rows(cluster: &TestCluster, first_id: u32) {
     let rows = format!(
-        "(SELECT i, nullif(i * 7 % 151, 52) * 1000 AS meter,
+        "(SELECT i, nullif(i * 7 % 151, 52) * 1000 + i * 7 % 151 / 150 * 1000000000001 AS meter,
             CASE WHEN i % 500 > 0 THEN (i - CASE WHEN i % 50 = 1 THEN i * i % 40000 ELSE 0 END) / 50 * 5 END AS minute,
             nullif(i * i % 997, 4) / 1000.0 AS kwh, nullif(i % 101, 3)::float8 / 7 + 220 AS volts,
             (ARRAY['on', 'off'])[i % 3] AS state, (i % 89 / 64.0 - 0.3)::real AS factor

@@ -16,7 +16,7 @@ const SCHEMA: &str = "CREATE TABLE large (id INTEGER, taken_at TIMESTAMPTZ, valu
 
 fn format_insert(table: &str, row_count: usize) -> String {
     format!(
-        "INSERT INTO {table} SELECT i, '2020-01-01', i::bigint * i * 104729 % 1000000007 * 7919 * i \
+        "INSERT INTO {table} SELECT i, '2020-01-01', i::bigint * i * 104729 % 1000000007 * 7919 * i + i \
          FROM generate_series(1, {row_count}) AS series (i)"
     )
 }
