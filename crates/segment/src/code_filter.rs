@@ -15,7 +15,7 @@ use crate::scan_dictionary::DictionaryId;
 use crate::stored_dictionary::StoredDictionary;
 
 /// A larger dictionary is slow to decode, and its values hardly repeat.
-const MAX_ENTRY_COUNT: u64 = 1 << 17;
+const MAX_ENTRY_COUNT: usize = 1 << 17;
 
 /// A column of integers or texts whose blocks hold indexes into a dictionary or a dense range.
 pub struct CodedColumn<'a> {
@@ -23,6 +23,8 @@ pub struct CodedColumn<'a> {
     pub(crate) index: usize,
     pub(crate) layout: &'a ColumnLayout,
     entries: Entries<'a>,
+    /// An estimate.
+    pub entry_count: usize,
 }
 
 enum Entries<'a> {
@@ -41,28 +43,27 @@ pub struct CodeFilter {
 
 impl Segment {
     pub fn open_coded_column(&self, index: usize) -> Result<Option<CodedColumn<'_>>> {
-        let layout = self.get_layout(index);
-        let Some(layout) =
-            layout.filter(|layout| layout.sketch.estimate_count() <= MAX_ENTRY_COUNT)
-        else {
-            return Ok(None);
-        };
+        let Some(layout) = self.get_layout(index) else { return Ok(None) };
+        let entry_count = layout.sketch.estimate_count() as usize;
         let entries = match layout.format {
+            _ if entry_count > MAX_ENTRY_COUNT => None,
             ColumnFormat::IntegerDictionary(IntegerMapping::Integer, _)
             | ColumnFormat::TextDictionary(_) => {
                 StoredDictionary::read(layout, self)?.map(Entries::Stored)
             }
             _ => find_dense_range(layout).map(Entries::Range),
         };
-        Ok(entries.map(|entries| CodedColumn { segment: self, index, layout, entries }))
+        Ok(entries.map(|entries| CodedColumn {
+            segment: self,
+            index,
+            layout,
+            entries,
+            entry_count,
+        }))
     }
 }
 
 impl CodedColumn<'_> {
-    pub fn estimate_entry_count(&self) -> usize {
-        self.layout.sketch.estimate_count() as usize
-    }
-
     pub fn can_apply(&self, filter: &CodeFilter) -> bool {
         filter.dictionary == self.get_dictionary_id()
     }

@@ -134,7 +134,7 @@ impl CodedColumn<'_> {
     }
 
     fn favours_index(&self, filter: &CodeFilter) -> bool {
-        let rows_per_key = self.segment.row_count() / self.estimate_entry_count().max(1);
+        let rows_per_key = self.segment.row_count() / self.entry_count.max(1);
         filter.is_selective()
             && filter.selected_codes.len() <= MAX_CODE_COUNT
             && self.segment.row_count() >= crate::MIN_SUMMARIZED_ROW_COUNT

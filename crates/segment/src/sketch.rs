@@ -39,7 +39,8 @@ impl DistinctSketch {
             return 0;
         }
         let count = REGISTER_COUNT as f64;
-        let harmonic_sum: f64 = self.registers.iter().map(|&rank| (-f64::from(rank)).exp2()).sum();
+        let compute_weight = |&rank: &u8| f64::from_bits((1023 - u64::from(rank)) << 52);
+        let harmonic_sum: f64 = self.registers.iter().map(compute_weight).sum();
         let estimate = 0.7213 / (1.0 + 1.079 / count) * count * count / harmonic_sum;
         let zero_count = self.registers.iter().filter(|&&rank| rank == 0).count();
         if estimate <= 2.5 * count && zero_count > 0 {

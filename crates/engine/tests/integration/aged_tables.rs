@@ -88,6 +88,9 @@ const CONDITIONS: &[&str] = &[
     "kwh >= 0",
     "id >= 0",
     "meter = 5",
+    "meter IN (SELECT nullif(i, 4) * 1000 FROM generate_series(3::bigint, 9) i)",
+    "meter IN (SELECT meter FROM twin WHERE id < 20)",
+    "state IN (SELECT state FROM twin WHERE id IN (1, 3))",
 ];
 
 fn generate_query(random: &mut ChaCha8Rng) -> String {

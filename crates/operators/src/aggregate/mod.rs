@@ -33,7 +33,7 @@ use crate::LocalContext;
 use crate::ordered::{Outcome, aggregate_in_order, skip_emitted_rows};
 use crate::parallel::stream_in_slices;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
-use crate::scan::{MessagePass, ScanPipeline, aggregate_pipeline};
+use crate::scan::{MessagePass, ScanPipeline, aggregate_pipeline, aggregate_semijoin};
 use crate::stream::{Flow, Input, Producer, Sink, emit_batch, try_continue};
 
 /// What an `Aggregate` computes, without its input and its output ids.
@@ -122,6 +122,11 @@ pub(crate) fn stream_aggregate(
             &input_filters,
             sink,
         );
+    }
+    if matches!(input, Input::Plan(_))
+        && let Some(flow) = aggregate_semijoin(aggregate, context, sink)?
+    {
+        return Ok(flow);
     }
     if matches!(input, Input::Plan(_))
         && input_filters.is_empty()

@@ -117,9 +117,7 @@ impl<'a> SegmentFilters<'a> {
         let Some(state) = slot else { return Ok(None) };
         if state.filter.is_none() {
             state.tested_row_count += row_count;
-            if state.tested_row_count < state.column.estimate_entry_count()
-                && !state.column.has_row_index()
-            {
+            if state.tested_row_count < state.column.entry_count && !state.column.has_row_index() {
                 return Ok(None);
             }
             let Some(filter) =

@@ -15,6 +15,7 @@ mod part_scanner;
 mod partials;
 mod pruning;
 mod ranges;
+mod semijoin_summaries;
 mod sizing;
 mod summaries;
 
@@ -28,6 +29,7 @@ use part_scanner::PartScan;
 pub(crate) use partials::aggregate_pipeline;
 pub use partials::compute_partials;
 pub(crate) use pruning::{PruningResult, decide_predicate, find_monotone_source};
+pub(crate) use semijoin_summaries::aggregate_semijoin;
 pub use sizing::{ScanSummary, measure_scan};
 
 use crate::LocalContext;

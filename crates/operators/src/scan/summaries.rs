@@ -15,7 +15,7 @@ use roaring::RoaringBitmap;
 use super::list_columns;
 use super::part_scanner::{PartScan, ScanState, get_segment};
 use super::partials::{aggregate_with_cache, list_positions, split_aggregation};
-use super::pruning::find_monotone_source;
+use super::pruning::{PruningResult, decide_predicate, find_monotone_source};
 use crate::LocalContext;
 use crate::aggregate::{Aggregation, Aggregator, aggregate_rows};
 use crate::relation::evaluate_all;
@@ -78,6 +78,16 @@ pub(super) fn aggregate_summaries(
     }
     let _ = aggregate_with_cache(scan, &partial_aggregation, true, &other_parts, merge_groups)?;
     merger.finish(sink).map(Some)
+}
+
+/// Whether [`aggregate_summaries`] would read a summary.
+pub(super) fn has_usable_summary(
+    scan: &PartScan<'_>,
+    aggregation: &Aggregation,
+    parts: &[Part],
+) -> bool {
+    let (partial_aggregation, _) = split_aggregation(aggregation);
+    parts.iter().any(|part| plan_part(scan, &partial_aggregation, part).is_some())
 }
 
 /// Outputs partial results of `aggregation` for the covered rows. A group may occur many times.
@@ -314,9 +324,26 @@ impl Translator<'_> {
     }
 
     fn translate_call(&mut self, call: &AggregateCall) -> Option<Vec<Expr>> {
-        let (terms, data_type) = (self.translate_arguments(call)?, get_term_type(call));
-        let Some(filter) = &call.filter else { return Some(terms) };
-        let filter = self.translate_constant(filter)?;
+        let conjuncts = call.filter.clone().map_or_else(Vec::new, Expr::split_conjuncts);
+        let get_zone = |id: ColumnId| self.segment.get_zone(id.0 as usize);
+        let mut conjuncts =
+            Vec::from_iter(conjuncts.into_iter().filter(|conjunct| {
+                decide_predicate(conjunct, &get_zone) != PruningResult::AllRows
+            }));
+        let mut call = AggregateCall { filter: None, ..call.clone() };
+        // This is how the binder writes the count of a column.
+        if let (AggregateFunction::Count, [], [.., last]) =
+            (call.function, &call.arguments[..], &conjuncts[..])
+            && let Some((Function::IsNotNull, [column @ Expr::Column(_)])) = last.as_call()
+        {
+            call.arguments.push(column.clone());
+            conjuncts.pop();
+        }
+        let (terms, data_type) = (self.translate_arguments(&call)?, get_term_type(&call));
+        if conjuncts.is_empty() {
+            return Some(terms);
+        }
+        let filter = self.translate_constant(&Expr::join_conjuncts(conjuncts))?;
         let neutral = match call.function {
             AggregateFunction::Count => Expr::bigint(0).cast_to(data_type.clone()),
             _ => Expr::null(data_type.clone()),

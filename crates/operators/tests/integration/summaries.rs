@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::{AggregateCall, AggregateFunction, Plan, Scan, ScanColumn};
+use cutwise_algebra::{
+    AggregateCall, AggregateFunction, JoinKey, JoinKind, Plan, Scan, ScanColumn,
+};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_operators::{LocalContext, NodeResources, execute_local};
 use cutwise_segment::{Part, PartRows, Segment, Summary, TableSnapshot};
@@ -74,6 +76,10 @@ fn create_context(segment: &Segment, deleted_rows: &[u32]) -> LocalContext {
 
 /// Computes the count, the maximum, the sum and the sum of squares of each meter from `start_time` on.
 fn create_plan(start_time: i64) -> Plan {
+    create_plan_with(start_time, |rows| rows)
+}
+
+fn create_plan_with(start_time: i64, restrict_rows: impl Fn(Plan) -> Plan) -> Plan {
     use AggregateFunction::{Max, Sum};
     let create_column = |index: u32| {
         (
@@ -88,15 +94,28 @@ fn create_plan(start_time: i64) -> Plan {
     };
     let square = Expr::call(Function::Multiply, vec![get_column(2); 2], DataType::ExactFloat);
     let calls = [
-        AggregateCall::count_rows(),
+        AggregateCall {
+            filter: Some(Expr::predicate(Function::IsNotNull, vec![get_column(2)])),
+            ..AggregateCall::count_rows()
+        },
         AggregateCall::new(Max, vec![get_column(2)], DataType::Double),
         AggregateCall::new(Sum, vec![get_column(2)], DataType::ExactFloat),
         AggregateCall::new(Sum, vec![square], DataType::ExactFloat),
     ];
     let start = Expr::literal(Value::Integer(start_time), DataType::Timestamp);
-    Plan::Scan(scan)
-        .filter(Expr::predicate(Function::GreaterOrEqual, vec![get_column(0), start]))
-        .aggregate(vec![(ColumnId(1), get_column(1))], (10..).map(ColumnId).zip(calls).collect())
+    restrict_rows(
+        Plan::Scan(scan)
+            .filter(Expr::predicate(Function::GreaterOrEqual, vec![get_column(0), start])),
+    )
+    .aggregate(vec![(ColumnId(1), get_column(1))], (10..).map(ColumnId).zip(calls).collect())
+}
+
+fn keep_two_meters(rows: Plan) -> Plan {
+    let field = Field::new(ColumnId(9), DataType::BigInt);
+    let keys = vec![JoinKey { left: get_column(1), right: field.to_expr(), nulls_equal: false }];
+    let meters = [Value::Integer(3), Value::Null, Value::Integer(77), Value::Integer(3)]
+        .map(|meter| vec![meter]);
+    rows.join(JoinKind::Semi, Plan::Values { fields: vec![field], rows: meters.into() }, keys, None)
 }
 
 fn create_voltage(hash: u64) -> f64 {
@@ -118,6 +137,10 @@ fn rows_are_read_only_for_a_day_that_is_cut_or_has_a_deleted_row() {
         let context = create_context(&damaged, deleted_rows);
         assert_eq!(execute_local(&plan, &context).is_err(), reads_rows);
         if !reads_rows {
+            let plan = create_plan_with(start_time, keep_two_meters);
+            let expected = get_sorted_rows(&plan, &create_context(&intact, &[]));
+            assert!(expected.len() == 2 && get_sorted_rows(&plan, &context) == expected);
+            let plan = create_plan(start_time);
             assert_eq!(
                 get_sorted_rows(&plan, &context),
                 get_sorted_rows(&plan, &create_context(&intact, &[]))
