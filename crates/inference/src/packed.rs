@@ -27,6 +27,8 @@ const MAX_EXPONENT: i64 = 860;
 const MAX_DRIFT: i64 = 48;
 /// The cells that one loop handles, at least. A few blocks fit the first-level cache.
 const BLOCK_CELL_COUNT: usize = 256;
+/// The cells of a result that still has summed axes.
+const MAX_PARTIAL_SUM_COUNT: usize = 1 << 17;
 const MAX_GATHERED_BLOCK_COUNT: usize = 64;
 /// An operand is small if the largest has this many times its cells.
 const SMALL_OPERAND_DIVISOR: usize = 16;
@@ -128,7 +130,7 @@ impl PackedWeights {
 }
 
 /// Returns the product of dense `tables`, summed onto at least the variables that satisfy `is_kept`.
-/// A small result may keep other variables. Returns `None` if the weights cannot be packed.
+/// A small result may keep other variables. Returns `None` if the weights or the shapes do not suit.
 pub fn contract_packed<W: Weight>(
     tables: &[Arc<Table<W>>],
     is_kept: impl Fn(u32) -> bool,
@@ -144,12 +146,16 @@ pub fn contract_packed<W: Weight>(
     if magnitudes.map(|(min, max)| max.max(0) - min.min(0)).sum::<i64>() > MAX_EXPONENT {
         return Ok(None);
     }
-    let layout = Layout::new(&tables.iter().map(|table| &table.axes[..]).collect_vec(), is_kept);
+    let layout = Layout::new(&tables.iter().map(|table| &table.axes[..]).collect_vec(), &is_kept);
+    let cell_count = count_cells(&layout.output);
+    if cell_count > MAX_PARTIAL_SUM_COUNT && !layout.block.iter().all(|axis| is_kept(axis.variable))
+    {
+        return Ok(None);
+    }
     let mut operands = Vec::new();
     for (table, weights) in tables.iter().zip(&weights) {
         operands.push(Operand::new(&table.axes, &weights.buffer, &layout, memory)?);
     }
-    let cell_count = count_cells(&layout.output);
     let spare_buffer = spare.lock().take().filter(|buffer| buffer.high.len() == cell_count);
     let mut buffer = spare_buffer.map_or_else(|| Buffer::new(cell_count, memory), Ok)?;
     let mut magnitudes = layout.sum_blocks(&mut operands, &mut buffer, memory)?;

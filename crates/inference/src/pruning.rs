@@ -9,6 +9,7 @@ use std::sync::Arc;
 use cutwise_holders::compute_text_code;
 use cutwise_runtime::{MemoryBudget, check_cancellation};
 use cutwise_types::Result;
+use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::smallvec;
 
@@ -44,6 +45,8 @@ struct Pruner<'a> {
     context: &'a RankContext,
     stage: &'a LocalStage<FirstWeight>,
     memory: &'a MemoryBudget,
+    /// The variables of the query, each with its observed state if it has one.
+    named_states: HashMap<&'a str, Option<i32>>,
     variables: Variables,
     roles: Vec<Role>,
     factors: Vec<Factor>,
@@ -58,7 +61,12 @@ pub fn select_relevant_factors<W: Weight>(
 ) -> Result<Option<Model<W>>> {
     let (stage, memory) = (&*LocalStage::open(context)?, &context.input.cache.query_memory);
     let (variables, roles, factors, entry_count) = Default::default();
-    let mut pruner = Pruner { context, stage, memory, variables, roles, factors, entry_count };
+    let query = &context.input.query;
+    let targets = query.variables.iter().flatten().map(|name| (name.as_str(), None));
+    let observations = query.evidence.iter().map(|(name, state)| (name.as_str(), Some(*state)));
+    let named_states = targets.chain(observations).collect();
+    let mut pruner =
+        Pruner { context, stage, memory, named_states, variables, roles, factors, entry_count };
     pruner.add_named_clusters(&stage.root, &stage.locate_names(context)?)?;
     let mut reservation = memory.create_reservation();
     while pruner.entry_count <= MAX_ENTRY_COUNT {
@@ -117,23 +125,21 @@ impl Pruner<'_> {
 
     /// A variable has the fewest states in its highest forest, which is the first to add it.
     fn add_variables(&mut self, expansion: &Expansion<FirstWeight>, scope: &[u32]) {
-        let query = &self.context.input.query;
         for &variable in scope {
             let mut variable = expansion.forest.variables.get_variable(variable).clone();
             let name = &*variable.name;
             if self.variables.find_index(name).is_some() {
                 continue;
             }
-            let is_kept = query.variables.iter().flatten().any(|target| target == name)
-                || self.context.is_shared(compute_text_code(name));
-            self.roles.push(match query.evidence.iter().find(|(observed, _)| observed == name) {
-                Some(&(_, state)) => {
+            let role = match self.named_states.get(name) {
+                Some(&Some(state)) => {
                     variable.states = smallvec![state];
                     Role::Observed
                 }
-                None if is_kept => Role::Kept,
-                None => Role::Hidden,
-            });
+                None if !self.context.is_shared(compute_text_code(name)) => Role::Hidden,
+                _ => Role::Kept,
+            };
+            self.roles.push(role);
             self.variables.add_variable(variable);
         }
     }

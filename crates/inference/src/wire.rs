@@ -92,6 +92,7 @@ impl WireTable {
     fn has_shape(&self, axes: &[Axis]) -> bool {
         /// Far above any exponent or count that a model can reach, and far below overflow.
         const MAX_MAGNITUDE: u64 = 1 << 56;
+        const MAX_TRUNCATION_COUNT: u64 = 1 << 61;
         let has_valid_states = match &self.sparse_states {
             None => self.weights.len() == count_cells(axes),
             Some(states) => {
@@ -103,7 +104,7 @@ impl WireTable {
             }
         };
         has_valid_states
-            && self.max_truncation_count < MAX_MAGNITUDE
+            && self.max_truncation_count < MAX_TRUNCATION_COUNT
             && self.max_exponent.unsigned_abs() < MAX_MAGNITUDE
             && self.weights.iter().all(|&(_, depth)| depth < MAX_MAGNITUDE)
     }
