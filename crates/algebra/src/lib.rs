@@ -9,6 +9,7 @@ mod exchange;
 mod marginals;
 mod plan;
 mod range_condition;
+mod ranking;
 mod representation;
 mod statistics;
 mod traversal;
@@ -27,6 +28,7 @@ pub use plan::{
     Aggregate, Join, JoinKey, JoinKind, Plan, Recursive, RelationId, Scan, ScanColumn, SortKey,
 };
 pub use range_condition::RangeCondition;
+pub use ranking::Ranking;
 pub use representation::{build_representation_key, has_distinguishable_equal_values};
 pub use statistics::{
     ColumnSize, ColumnStatistics, HolderStatistics, MAX_LISTED_HOLDERS, MAX_PRIVATE_HOLDER_COUNT,

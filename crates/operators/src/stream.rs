@@ -2,12 +2,13 @@
 
 use std::ops::{ControlFlow, Range};
 
-use cutwise_algebra::Plan;
+use cutwise_algebra::{Plan, Ranking};
 use cutwise_expression::{ColumnId, Expr, split_failed_batch};
 use cutwise_segment::BLOCK_ROW_COUNT;
 use cutwise_types::{Batch, Result};
 
 use crate::execute::{list_inputs, stream_batches};
+use crate::join::stream_nearest;
 use crate::relation::evaluate_all;
 use crate::runtime_filter::RuntimeFilter;
 use crate::spill::RowStore;
@@ -41,13 +42,19 @@ pub(crate) use try_continue;
 pub(crate) enum Input<'a> {
     Plan(&'a Plan),
     Computed(&'a Relation),
-    Partition { columns: &'a [ColumnId], store: &'a RowStore<'a>, index: usize },
+    /// See [`crate::join::select_nearest`].
+    Nearest(&'a Plan, &'a Ranking),
+    Partition {
+        columns: &'a [ColumnId],
+        store: &'a RowStore<'a>,
+        index: usize,
+    },
 }
 
 impl Input<'_> {
     pub fn get_column_ids(self) -> Vec<ColumnId> {
         match self {
-            Self::Plan(plan) => plan.get_column_ids(),
+            Self::Plan(plan) | Self::Nearest(plan, _) => plan.get_column_ids(),
             Self::Computed(relation) => relation.get_column_ids(),
             Self::Partition { columns, .. } => columns.to_vec(),
         }
@@ -75,6 +82,7 @@ impl Input<'_> {
     ) -> Result<Flow> {
         match self {
             Self::Plan(plan) => stream_batches(plan, &list_inputs(plan), context, filters, sink),
+            Self::Nearest(plan, ranking) => stream_nearest(plan, ranking, context, filters, sink),
             Self::Computed(relation) => emit_batch(relation.batch.clone(), sink),
             Self::Partition { store, index, .. } => store.stream_partition(index, sink),
         }

@@ -5,7 +5,9 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use cutwise_algebra::{AggregateCall, Combine, Join, Plan, RelationId, Scan, pass_fields};
+use cutwise_algebra::{
+    Aggregate, AggregateCall, Combine, Join, Plan, Ranking, RelationId, Scan, pass_fields,
+};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{NodeId, NodeSet};
 
@@ -19,6 +21,7 @@ use crate::estimation::unary_operators::derive_profile;
 use crate::output::explain::BlockTrace;
 use crate::planner::Planner;
 use crate::sharing::{SharedCosts, join_input_costs};
+use crate::strategies::as_of::limit_matches;
 
 #[derive(Clone)]
 pub struct PlanAlternative {
@@ -234,8 +237,9 @@ impl Planner<'_> {
     ) -> Rc<PlanAlternative> {
         let functions = calls.iter().map(|(_, call)| call.function.get_merge_function());
         let combine = Combine::Merge { key_count: group_by.len(), functions: functions.collect() };
-        let alternative =
-            self.derive_alternative(Plan::default().aggregate(group_by, calls), input);
+        let aggregate = Aggregate { input: Plan::default(), group_by, calls, is_optional: false };
+        let input = &limit_matches(self, input, Ranking::from_aggregate(&aggregate).as_ref());
+        let alternative = self.derive_alternative(Plan::Aggregate(Box::new(aggregate)), input);
         self.estimator.apply_feedback(PlanAlternative { combine, ..alternative })
     }
 

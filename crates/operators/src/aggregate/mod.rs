@@ -21,7 +21,7 @@ mod words;
 pub(crate) use aggregator::Aggregator;
 use bypass::Bypass;
 pub(crate) use count::build_counts;
-use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction};
+use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Ranking};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{Batch, DataType, Result};
 pub(crate) use exact_sum::ExactSum;
@@ -30,6 +30,7 @@ pub(crate) use ordered::{GroupFold, list_inputs};
 pub(crate) use states::GroupStates;
 
 use crate::LocalContext;
+use crate::join::select_nearest;
 use crate::ordered::{Outcome, aggregate_in_order, skip_emitted_rows};
 use crate::parallel::stream_in_slices;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
@@ -94,6 +95,8 @@ pub(crate) fn stream_aggregate(
     filters: &[RuntimeFilter],
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
+    let ranking = Ranking::from_aggregate(aggregate);
+    let input = select_nearest(input, ranking.as_ref());
     if matches!(input, Input::Plan(_))
         && filters.is_empty()
         && let Some(flow) = stream_in_slices(aggregate, context, sink)?

@@ -32,7 +32,7 @@ pub(crate) fn estimate_row_count(
     let plan = match input {
         Input::Computed(relation) => return relation.row_count() as u64,
         Input::Partition { store, index, .. } => return store.get_row_counts()[index] as u64,
-        Input::Plan(plan) => plan,
+        Input::Plan(plan) | Input::Nearest(plan, _) => plan,
     };
     if samples_scans
         && matches!(plan, Plan::Filter { .. })

@@ -7,6 +7,7 @@
 mod band;
 mod batch_search;
 mod estimate;
+mod nearest;
 mod ordered_probe;
 mod payload;
 mod probe;
@@ -15,11 +16,12 @@ mod residual;
 mod table;
 mod time_limit;
 
-use cutwise_algebra::{Join, JoinKey, JoinKind};
+use cutwise_algebra::{Join, JoinKey, JoinKind, Ranking};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Batch, Result};
 pub(crate) use estimate::estimate_row_count;
 use estimate::estimate_row_counts;
+pub(crate) use nearest::{select_nearest, stream_nearest};
 pub(crate) use ordered_probe::find_join_source;
 use probe::Prober;
 use table::JoinTable;
@@ -88,7 +90,7 @@ pub(crate) fn stream_join(
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
     let columns = &inputs.map(Input::get_column_ids);
-    let hash_join = HashJoin { join, columns, context, depth: 0 };
+    let hash_join = HashJoin { join, columns, context, depth: 0, nearest: None };
     let estimates = estimate_row_counts(inputs, context);
     let sink: &mut Sink<'_> =
         match band::join_in_order(hash_join, inputs, estimates, filters, sink)? {
@@ -109,6 +111,8 @@ struct HashJoin<'a> {
     context: &'a LocalContext,
     /// How many times the inputs have been partitioned.
     depth: u32,
+    /// For an as-of join: the side of which a row of the other needs only its first matches.
+    nearest: Option<(Side, &'a Ranking)>,
 }
 
 impl<'a> HashJoin<'a> {
@@ -120,7 +124,8 @@ impl<'a> HashJoin<'a> {
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
         let Self { join, columns, context, .. } = self;
-        let build_side = if estimates[0] < estimates[1] { Side::Left } else { Side::Right };
+        let smaller_side = if estimates[0] < estimates[1] { Side::Left } else { Side::Right };
+        let build_side = self.nearest.map_or(smaller_side, |(side, _)| side);
         let probe_side = build_side.get_opposite();
         let [build_filters, mut probe_filters] = [build_side, probe_side]
             .map(|side| side.select_filters(join.kind, &columns[side as usize], filters));
@@ -172,7 +177,8 @@ impl<'a> HashJoin<'a> {
         let mut table = JoinTable::new(&build_keys, movable_rows);
         context.resize_reservation(&mut reservation, build_rows.estimate_bytes())?;
         let mut prober = Prober::new(join, build_side, &build_rows, columns, context);
-        let (mut ranges, _range_reservation) = prober.build_range_index(&table).unzip();
+        let (mut ranges, _range_reservation) =
+            prober.build_range_index(&table, self.nearest.map(|(_, ranking)| ranking)).unzip();
         if let Some(max_time) = context.max_join_time
             && table.get_repeated_keys().is_some()
             && (join.kind.outputs_right_columns() || join.residual.is_some())
@@ -217,7 +223,7 @@ impl<'a> HashJoin<'a> {
         filters: &[RuntimeFilter],
         mut is_partitioned: bool,
     ) -> Result<BufferedRows<'a>> {
-        let Self { join, columns, context, depth } = self;
+        let Self { join, columns, context, depth, .. } = self;
         let evaluate_keys = move |rows: &Batch| self.evaluate_keys(side, rows);
         let mut buffer =
             PartitionBuffer::new(columns[side as usize].len(), depth, context, evaluate_keys);

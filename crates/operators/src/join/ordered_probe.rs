@@ -36,7 +36,7 @@ pub(crate) fn find_join_source<'a>(
         <= (summary.row_count / MIN_FILTER_SIZE_RATIO).min(limits.table_key_count as u64);
     (is_small || limits.min_ordered_row_count == 0).then_some(())?;
     Some(Source::new(time_index, summary, move |filters| {
-        let hash_join = HashJoin { join, columns: &columns, context, depth: 0 };
+        let hash_join = HashJoin { join, columns: &columns, context, depth: 0, nearest: None };
         let [build_filters, mut probe_filters] = [build_side, probe_side]
             .map(|side| side.select_filters(join.kind, &columns[side as usize], &filters));
         let (mut build_rows, mut memory): (Batch, StateMemory<'a>) =

@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_algebra::{Join, JoinKind};
+use cutwise_algebra::{Join, JoinKind, Ranking};
 use cutwise_expression::ColumnId;
 use cutwise_runtime::Reservation;
 use cutwise_types::simd::map_slice;
@@ -33,6 +33,8 @@ pub(super) struct Prober<'a> {
     is_build_matched: Vec<bool>,
     /// For the rows of the current chunk.
     is_probe_matched: Vec<bool>,
+    /// The same as counts, if a range index has a limit for them.
+    match_counts: Vec<u32>,
     pub tested_pair_count: u64,
     context: &'a LocalContext,
 }
@@ -89,6 +91,7 @@ impl<'a> Prober<'a> {
             residual: join.residual.as_ref().map(|residual| Residual::new(residual, &inputs)),
             is_build_matched: vec![false; build_rows.row_count],
             is_probe_matched: Vec::new(),
+            match_counts: Vec::new(),
             tested_pair_count: 0,
             context,
         }
@@ -104,17 +107,27 @@ impl<'a> Prober<'a> {
         copy
     }
 
-    /// Returns `None` if the join has no inequality to search, or no memory for the index.
-    pub fn build_range_index(&self, table: &JoinTable) -> Option<(RangeIndex<'a>, Reservation)> {
-        let build_columns = &self.columns[self.build_side as usize];
-        let conditions =
-            RangeIndex::choose_conditions(self.join.residual.as_ref()?, build_columns)?;
+    /// Returns `None` if the join has no inequality to search, or no memory for the index. With a
+    /// `ranking` of the build rows, the index may skip the matches that it ignores.
+    pub fn build_range_index(
+        &self,
+        table: &JoinTable,
+        ranking: Option<&Ranking>,
+    ) -> Option<(RangeIndex<'a>, Reservation)> {
+        let (build_columns, residual) =
+            (&self.columns[self.build_side as usize], self.join.residual.as_ref()?);
         let (offsets, rows) = table.get_repeated_keys()?;
-        let reservation =
-            self.context.reserve_memory(RANGE_INDEX_BYTES_PER_ROW * rows.len()).ok()?;
         let inputs =
             ResidualInputs { build_columns, build_rows: &self.build_rows, probe_columns: &[] };
-        Some((RangeIndex::new(conditions, &inputs, offsets, rows)?, reservation))
+        let nearest = ranking
+            .and_then(|ranking| RangeIndex::choose_ranked_conditions(residual, ranking, &inputs));
+        let conditions =
+            nearest.or_else(|| RangeIndex::choose_conditions(residual, build_columns))?;
+        let reservation =
+            self.context.reserve_memory(RANGE_INDEX_BYTES_PER_ROW * rows.len()).ok()?;
+        let mut index = RangeIndex::new(conditions, &inputs, offsets, rows)?;
+        index.match_limit = nearest.and(ranking).map(|ranking| ranking.row_count as usize);
+        Some((index, reservation))
     }
 
     pub fn probe_chunk(
@@ -227,8 +240,8 @@ impl<'a> Prober<'a> {
         Ok(Flow::Continue(()))
     }
 
-    /// Pairs each of `probe_rows` with the candidates in its range. A left probe row that needs only
-    /// one match takes them in rounds of doubling length.
+    /// Pairs each of `probe_rows` with the candidates in its range. A probe row that needs only
+    /// its first matches takes them in rounds of doubling length.
     fn match_ranges(
         &mut self,
         ranges: &mut RangeIndex<'_>,
@@ -241,7 +254,9 @@ impl<'a> Prober<'a> {
             (!self.join.kind.outputs_right_columns(), self.build_side == Side::Left);
         let bounds =
             ranges.encode_bounds(&self.columns[self.build_side.get_opposite() as usize], chunk);
-        let mut quota = if is_existential && !is_build_left { 1 } else { usize::MAX };
+        let match_limit = ranges.match_limit.or((is_existential && !is_build_left).then_some(1));
+        let mut quota = match_limit.unwrap_or(usize::MAX);
+        self.match_counts = vec![0; match_limit.map_or(0, |_| chunk.row_count)];
         let (mut pairs, mut unfinished) = (Pairs::default(), Vec::new());
         for rows in probe_rows.chunks(SEARCH_BATCH_LENGTH) {
             for mut cursor in ranges.open_cursors(rows, key_ids, &bounds) {
@@ -253,24 +268,27 @@ impl<'a> Prober<'a> {
                         &self.is_build_matched,
                     );
                 }
-                let candidates = std::iter::from_fn(|| ranges.take_candidate(&mut cursor, &bounds));
-                try_continue!(self.add_pairs(chunk, row, candidates.take(quota), &mut pairs, sink));
+                let candidates = ranges.take_candidates(&mut cursor, &bounds, quota);
+                try_continue!(self.add_pairs(chunk, row, candidates, &mut pairs, sink));
                 unfinished.extend(Some(cursor).filter(Cursor::has_entries));
             }
         }
         loop {
             try_continue!(self.match_pairs(chunk, std::mem::take(&mut pairs), sink));
             unfinished.retain(|cursor| {
-                cursor.has_entries() && !self.is_probe_matched[cursor.probe_row as usize]
+                cursor.has_entries()
+                    && match_limit.is_some_and(|limit| {
+                        (self.match_counts[cursor.probe_row as usize] as usize) < limit
+                    })
             });
             if unfinished.is_empty() {
                 return Ok(Flow::Continue(()));
             }
-            quota *= 2;
+            quota = quota.saturating_mul(2);
             for cursor in &mut unfinished {
                 let row = cursor.probe_row;
-                let candidates = std::iter::from_fn(|| ranges.take_candidate(cursor, &bounds));
-                try_continue!(self.add_pairs(chunk, row, candidates.take(quota), &mut pairs, sink));
+                let candidates = ranges.take_candidates(cursor, &bounds, quota);
+                try_continue!(self.add_pairs(chunk, row, candidates, &mut pairs, sink));
             }
         }
     }
@@ -337,6 +355,9 @@ impl<'a> Prober<'a> {
         self.context.check_cancellation()?;
         self.tested_pair_count += pairs.probe_rows.len() as u64;
         let pairs = self.apply_residual(chunk, pairs)?;
+        if !self.match_counts.is_empty() {
+            pairs.probe_rows.iter().for_each(|&row| self.match_counts[row as usize] += 1);
+        }
         if self.join.kind != JoinKind::Inner {
             let is_single = self.join.kind == JoinKind::Single;
             let is_build_left = self.build_side == Side::Left;

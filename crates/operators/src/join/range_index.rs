@@ -7,7 +7,7 @@
 
 use std::mem::discriminant;
 
-use cutwise_algebra::RangeCondition;
+use cutwise_algebra::{RangeCondition, Ranking};
 use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, ColumnData, DataType, Value};
@@ -34,6 +34,8 @@ pub(super) struct RangeIndex<'a> {
     hints: Vec<Cursor>,
     /// For each key, the first entry that may still be a candidate.
     first_entries: Vec<u32>,
+    /// If set, a probe row needs only this many matches, and the candidates that tie with them.
+    pub match_limit: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +82,39 @@ impl<'a> RangeIndex<'a> {
             Some((*first, Some(*second?)))
         });
         period.or_else(|| Some((*conditions.first()?, conditions.get(1).copied())))
+    }
+
+    /// Returns conditions with which the candidates come in the order of `ranking`, if there are any.
+    pub fn choose_ranked_conditions(
+        residual: &'a Expr,
+        ranking: &Ranking,
+        inputs: &ResidualInputs<'_>,
+    ) -> Option<(RangeCondition<'a>, Option<RangeCondition<'a>>)> {
+        let mut conditions =
+            RangeCondition::list_conditions(residual, &|id| inputs.build_columns.contains(&id));
+        conditions.retain(|condition| {
+            have_comparable_codes(condition.value.get_type(), condition.bound.get_type())
+        });
+        // An aggregate below the join may output one value in two columns.
+        let compute_codes = |expr| {
+            let values = evaluate(expr, inputs.build_columns, inputs.build_rows).ok()?;
+            Some((encode_column(&values, false, 0), values.nulls.clone()))
+        };
+        let is_key = |value| {
+            value == &ranking.key.expr
+                || compute_codes(value)
+                    .is_some_and(|codes| Some(codes) == compute_codes(&ranking.key.expr))
+        };
+        let index = conditions
+            .iter()
+            .position(|condition| ranking.may_start_at(condition) && is_key(condition.value))?;
+        let first = conditions.remove(index);
+        Some((
+            first,
+            conditions.into_iter().find(|other| {
+                other.value != first.value || other.is_upper_bound != first.is_upper_bound
+            }),
+        ))
     }
 
     /// `offsets` divides `rows` by key. Returns `None` if a value fails for a row that may have no pair.
@@ -144,6 +179,7 @@ impl<'a> RangeIndex<'a> {
             entries,
             hints,
             first_entries,
+            match_limit: None,
         })
     }
 
@@ -199,9 +235,32 @@ impl<'a> RangeIndex<'a> {
         cursors.collect()
     }
 
-    /// Advances `cursor` to its next candidate, and returns that build row.
+    /// Advances `cursor` past `quota` candidates, and returns their build rows. With a `match_limit`,
+    /// it does not stop between two that tie.
     #[inline]
-    pub fn take_candidate(&self, cursor: &mut Cursor, bounds: &[Vec<i64>; 2]) -> Option<u32> {
+    pub fn take_candidates(
+        &self,
+        cursor: &mut Cursor,
+        bounds: &[Vec<i64>; 2],
+        mut quota: usize,
+    ) -> impl Iterator<Item = u32> {
+        std::iter::from_fn(move || {
+            let is_tied = || {
+                let next = cursor.end as usize;
+                self.match_limit.is_some()
+                    && cursor.has_entries()
+                    && self.sort_codes[next - 1] == self.sort_codes[next]
+            };
+            if quota == 0 && !is_tied() {
+                return None;
+            }
+            quota = quota.saturating_sub(1);
+            self.take_candidate(cursor, bounds)
+        })
+    }
+
+    #[inline]
+    fn take_candidate(&self, cursor: &mut Cursor, bounds: &[Vec<i64>; 2]) -> Option<u32> {
         let lower = bounds[0][cursor.probe_row as usize];
         while cursor.end > cursor.start {
             let entry = self.entries[cursor.end as usize - 1];

@@ -228,7 +228,7 @@ fn summarize_unordered(plan: &Plan, context: &LocalContext) -> OrderSummary {
 pub(crate) fn is_repeatable(input: Input<'_>) -> bool {
     let takes_any_rows =
         |operator: &Plan| matches!(operator, Plan::Sort { keys, .. } if keys.is_empty());
-    !matches!(input, Input::Plan(plan) if plan.contains_operator(&takes_any_rows))
+    !matches!(input, Input::Plan(plan) | Input::Nearest(plan, _) if plan.contains_operator(&takes_any_rows))
 }
 
 /// Returns all rows of `input`, unless they exceed the limits of an ordered operator's state.

@@ -12,7 +12,7 @@ mod totals;
 
 use std::sync::Arc;
 
-use cutwise_algebra::Window;
+use cutwise_algebra::{Ranking, Window};
 use cutwise_expression::Expr;
 use cutwise_types::{Column, ColumnData, Result, Value};
 use frame::Page;
@@ -21,6 +21,7 @@ pub(crate) use streaming::find_window_source;
 use top_rows::{RankLimit, stream_top_rows};
 
 use crate::LocalContext;
+use crate::join::select_nearest;
 use crate::sort::{ColumnOrder, GroupSorter, KeyColumns};
 use crate::stream::{Flow, Input, Sink, try_continue};
 
@@ -42,7 +43,10 @@ pub(crate) fn stream_window(
         None => streaming::stream_in_order(window, input, context, sink, |window, sink| {
             stream_sorted(window, input, None, context, sink)
         }),
-        limit => stream_sorted(window, input, limit, context, sink),
+        limit => {
+            let ranking = predicate.and_then(|predicate| Ranking::from_window(window, predicate));
+            stream_sorted(window, select_nearest(input, ranking.as_ref()), limit, context, sink)
+        }
     }
 }
 

@@ -407,6 +407,78 @@ impl Generator {
         left.join(self.choose_item(&kinds), right, keys, residual)
     }
 
+    /// Returns the nearest matches of each row of `left`, with and without a barrier above the join.
+    fn add_as_of_join(&mut self, left: Plan, right: Plan) -> [Plan; 2] {
+        use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
+        let (columns, matches) = (list_columns(&left), list_columns(&right));
+        let bounds = (0..self.rng.random_range(1..4)).map(|index| {
+            let column = if index == 0 { 0 } else { self.choose_item(&[0, 3, 5]) };
+            let bound = if column == 0 {
+                shift_time(columns[0].clone(), -9 * index)
+            } else {
+                columns[column].clone()
+            };
+            Expr::predicate(
+                self.choose_item(&[Greater, GreaterOrEqual, Less, LessOrEqual]),
+                vec![matches[column].clone(), bound],
+            )
+        });
+        let residual = Some(Expr::join_conjuncts(bounds.collect::<Vec<_>>()));
+        let key = JoinKey {
+            left: columns[1].clone(),
+            right: matches[1].clone(),
+            nulls_equal: self.rng.random(),
+        };
+        let join = match self.rng.random_range(0..3) {
+            0 => right.join(JoinKind::Inner, left, Vec::new(), residual),
+            choice => {
+                left.join([JoinKind::Inner, JoinKind::Left][choice - 1], right, vec![key], residual)
+            }
+        };
+        let partition_by = vec![
+            columns[0].clone(),
+            self.choose_item(&[&columns[1], &matches[1], &matches[2]]).clone(),
+        ];
+        let key = SortKey {
+            expr: self.choose_item(&[&matches[0], &matches[0], &matches[3]]).clone(),
+            is_descending: self.rng.random(),
+            nulls_first: self.rng.random(),
+        };
+        let (ids, limit) =
+            ([(); 3].map(|()| self.allocator.allocate_id()), self.rng.random_range(0..4));
+        let function = self.choose_item(&[
+            WindowFunction::RowNumber,
+            WindowFunction::Rank,
+            WindowFunction::DenseRank,
+        ]);
+        [join.clone(), join.filter(Expr::boolean(true))].map(|input| {
+            if limit == 0 {
+                let function =
+                    if key.is_descending { AggregateFunction::Max } else { AggregateFunction::Min };
+                let call = AggregateCall::new(
+                    function,
+                    vec![key.expr.clone()],
+                    key.expr.get_type().clone(),
+                );
+                return input.aggregate(
+                    ids.into_iter().zip(partition_by.clone()).collect(),
+                    vec![(ids[2], call)],
+                );
+            }
+            let (partition_by, calls) =
+                (partition_by.clone(), vec![(ids[2], WindowCall::rank_rows(function.clone()))]);
+            let window = Window {
+                input,
+                partition_by,
+                order_by: vec![key.clone()],
+                tie_breakers: Vec::new(),
+                calls,
+            };
+            let operands = vec![Expr::column(ids[2], DataType::BigInt), Expr::bigint(limit)];
+            Plan::Window(Box::new(window)).filter(Expr::predicate(LessOrEqual, operands))
+        })
+    }
+
     fn generate_plan(&mut self, allows_joins: bool) -> Plan {
         let depth = self.rng.random_range(0..3);
         let input = self.generate_input(depth);
@@ -493,4 +565,22 @@ fn plans_over_many_small_parts_match_the_general_operators() {
 fn plans_over_parts_of_several_blocks_match_the_general_operators() {
     let count: usize = (0..3).map(|seed| check_seed(seed, 14_000, 9000, 5).len()).sum();
     assert!(count > 3, "the time order spared only {count} plans from spilling");
+}
+
+#[test]
+fn an_as_of_join_keeps_every_row_that_its_consumer_reads() {
+    for seed in 0..300 {
+        let (mut generator, mut context) = (Generator::new(seed), create_context());
+        for table in 0..2 {
+            context.tables.insert(TableId(table), generator.generate_snapshot(60, 25));
+        }
+        let [left, right] = [0, 1].map(|table| generator.generate_scan(table));
+        let [plan, barrier_plan] = generator.add_as_of_join(left, right);
+        let expected = run_plan(&barrier_plan, &context);
+        if seed % 3 == 0 {
+            context.resources.limits = context.resources.limits.force_spilling(5);
+            context.resources.spill_storage = MemoryStorage::create(usize::MAX);
+        }
+        assert!(run_plan(&plan, &context) == expected, "seed {seed}: differs:\n{plan}");
+    }
 }

@@ -1,6 +1,7 @@
 //! The ways to evaluate each operator. A strategy builds alternatives, and the search chooses among them.
 
 pub mod aggregate;
+pub mod as_of;
 pub mod directory;
 pub mod duplex_join;
 pub mod duplicates;

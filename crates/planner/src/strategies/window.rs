@@ -2,12 +2,13 @@
 
 use std::rc::Rc;
 
-use cutwise_algebra::{Plan, Window, WindowFunction};
+use cutwise_algebra::{Plan, Ranking, Window, WindowFunction};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 
 use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::planner::Planner;
+use crate::strategies::as_of::limit_matches;
 use crate::strategies::duplicates::plan_limited_copies;
 use crate::strategies::window_totals::join_with_totals;
 
@@ -23,6 +24,8 @@ pub fn plan_window(
     {
         inputs.extend(plan_limited_copies(planner, &window.input, limit as u64, None)?);
     }
+    let ranking = Ranking::from_window(window, predicate);
+    inputs.iter_mut().for_each(|input| *input = limit_matches(planner, input, ranking.as_ref()));
     let window = Window { input: Plan::default(), ..window.clone() };
     // A row's rank on its node is at most its true rank.
     if let Some((limit, call_index)) = window.find_rank_limit(predicate) {

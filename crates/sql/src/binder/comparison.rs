@@ -133,6 +133,10 @@ impl Binder<'_> {
                 _ => return Err(Error::unsupported(format_args!("operator {operator} on rows"))),
             };
         }
+        // The implied bound on the first column lets zone maps and range joins skip rows.
+        if last_index > 0 && matches!(operator, "<" | "<=" | ">" | ">=") {
+            result = Expr::join_conjuncts([compare(&format!("{}=", &operator[..1]), 0)?, result]);
+        }
         Ok(result)
     }
 
