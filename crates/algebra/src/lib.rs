@@ -12,6 +12,7 @@ mod range_condition;
 mod ranking;
 mod representation;
 mod statistics;
+mod time_order;
 mod traversal;
 mod variation;
 mod window;
@@ -34,5 +35,6 @@ pub use statistics::{
     ColumnSize, ColumnStatistics, HolderStatistics, MAX_LISTED_HOLDERS, MAX_PRIVATE_HOLDER_COUNT,
     ScanSize, Statistics, TableStatistics,
 };
+pub use time_order::find_time_column;
 pub use variation::{Agreement, distinguishes_equal_values, may_vary, may_vary_in_representatives};
 pub use window::{FrameBound, FrameUnit, Window, WindowCall, WindowFrame, WindowFunction};

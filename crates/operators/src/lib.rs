@@ -30,6 +30,7 @@ pub use cutwise_runtime::{MemoryBudget, Reservation};
 pub use execute::{apply_operator, combine_batches, execute_local, stream_local};
 pub use keys::RowSet;
 pub use limits::OperatorLimits;
+pub use ordered::{estimate_streamed_row_count, streams_in_time_order};
 pub use profile::{OperatorKey, OperatorProfile, OperatorProfiler};
 pub use relation::{Relation, RowSource};
 pub use scan::{CacheStatistics, PartialCache, ScanSummary, compute_partials, measure_scan};

@@ -12,9 +12,9 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{NodeId, NodeSet};
 
 use crate::context::Setup;
-use crate::cost::Cost;
 use crate::cost::cpu::{estimate_read_share, estimate_scan_seconds};
 use crate::cost::network::Transfer;
+use crate::cost::{Cost, time_order};
 use crate::estimation::profile::{ColumnProfile, Origin, Profile};
 use crate::estimation::scan_profile::profile_scan;
 use crate::estimation::unary_operators::derive_profile;
@@ -183,6 +183,8 @@ impl Planner<'_> {
     ) -> PlanAlternative {
         let profile = derive_profile(&operator, &input.profile);
         let seconds = self.cpu.estimate_operator_seconds(&operator, input, &profile);
+        let seconds = time_order::estimate_operator_seconds(&operator, input, &profile)
+            .map_or(seconds, |ordered| ordered.min(seconds));
         let lineage = match &operator {
             Plan::Project { .. } | Plan::Aggregate(_) => 0,
             Plan::Sort { limit, .. } => compute_hash(limit),
@@ -275,6 +277,8 @@ impl Planner<'_> {
     ) -> PlanAlternative {
         let seconds =
             self.cpu.estimate_join_seconds(join, [&left.profile, &right.profile], &profile);
+        let seconds = time_order::estimate_join_seconds(join, [left, right], &profile)
+            .map_or(seconds, |ordered| ordered.min(seconds));
         let (operator, inputs) =
             (Plan::Join(Box::new(join.clone())), vec![left.clone(), right.clone()]);
         let mut alternative =

@@ -16,7 +16,7 @@ use crate::estimation::profile::Profile;
 use crate::output::simplify::build_merge;
 use crate::planner::Planner;
 use crate::search::exchange_cache::Receivers;
-use crate::strategies::directory::partition_by_directory;
+use crate::strategies::directory::{merge_by_directory, partition_by_directory};
 use crate::strategies::holder_exchange::{list_key_subsets, send_to_owners};
 use crate::strategies::partitioning::Partitioner;
 use crate::strategies::union::partition_union;
@@ -276,6 +276,7 @@ impl Planner<'_> {
             latency_seconds: span.latency_seconds,
             busy_seconds: total_bytes * busiest_share / self.network.link_rate,
             is_duplex: false,
+            slack_bytes: 0.0,
         }
     }
 
@@ -328,6 +329,9 @@ impl Planner<'_> {
             alternatives.extend(
                 list_key_subsets(keys)
                     .filter_map(|keys| partition_by_directory(self, input, keys, true)),
+            );
+            alternatives.extend(
+                list_key_subsets(keys).filter_map(|keys| merge_by_directory(self, input, keys)),
             );
             alternatives.extend(keys.iter().filter_map(|key| partition_union(self, input, key)));
             let receivers = self.choose_shuffle_receivers(&input.nodes);

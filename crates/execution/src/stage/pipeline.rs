@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Agreement, Plan, RelationId, may_vary};
 use cutwise_expression::Field;
-use cutwise_operators::{LocalContext, Relation, execute_local, stream_local};
+use cutwise_operators::{
+    LocalContext, Relation, estimate_streamed_row_count, execute_local, stream_local,
+    streams_in_time_order,
+};
 use cutwise_segment::{DistinctSketch, TableSnapshot};
 use cutwise_types::{Batch, ColumnData, Result, TableId, hash_rows};
 
@@ -150,8 +153,9 @@ impl Pipeline {
     }
 
     /// Whether some operator reads all its input before it outputs a row, or may choose among rows.
-    fn is_blocking(&self) -> bool {
+    fn is_blocking(&self, context: &LocalContext) -> bool {
         self.plan.contains_operator(&|operator| match operator {
+            _ if streams_in_time_order(operator, context) => false,
             Plan::Aggregate(aggregate) => !aggregate.is_optional,
             Plan::Window(_) | Plan::Sort { .. } | Plan::Let { .. } | Plan::Recursive(_) => true,
             _ => false,
@@ -189,7 +193,10 @@ impl Pipeline {
         let context = &self.create_context(context);
         let (is_held, is_deferrable, may_spill) = match overflow {
             Overflow::Hold => (true, false, false),
-            Overflow::Defer => (false, !self.is_blocking(), self.is_blocking()),
+            Overflow::Defer => {
+                let is_blocking = self.is_blocking(context);
+                (false, !is_blocking, is_blocking)
+            }
             Overflow::Recompute(agreement) => (may_vary(&self.plan, agreement), true, false),
             Overflow::Measure { may_spill, .. } => (false, false, may_spill),
         };
@@ -201,6 +208,14 @@ impl Pipeline {
             && self.plan.contains_operator(&|operator| matches!(operator, Plan::Aggregate(_)))
         {
             max_held_bytes = max_resident_bytes;
+        }
+        let mut output = StageOutput::from(Relation::empty(self.plan.get_fields()));
+        let max_row_count =
+            (max_held_bytes / (size_of::<i64>() * output.rows.fields.len().max(1))) as u64;
+        if is_deferrable
+            && estimate_streamed_row_count(&self.plan, max_row_count, context) > max_row_count
+        {
+            return Ok(StageOutput { deferred: Some(self.clone()), ..output });
         }
         let (mut chunks, mut reservation) = (Vec::new(), context.reserve_memory(0)?);
         let (mut size, mut measured_count) = (OutputSize::default(), 0);
@@ -236,7 +251,6 @@ impl Pipeline {
             }
             context.resize_reservation(&mut reservation, 2 * byte_count).map(ControlFlow::Continue)
         })?;
-        let mut output = StageOutput::from(Relation::empty(self.plan.get_fields()));
         if flow.is_break() {
             output.deferred = Some(self.clone());
         } else if is_discarded {

@@ -1,4 +1,4 @@
-//! Keeps the time order of a join's large input, if each of its rows has at most one match.
+//! Keeps the time order of a join's large input, if each of its rows has few matches.
 
 use cutwise_algebra::{Join, JoinKind};
 use cutwise_expression::ColumnId;
@@ -13,6 +13,9 @@ use crate::keys::ValueSet;
 use crate::ordered::{Source, StateMemory, collect_state, map_rows, require};
 use crate::relation::evaluate_all;
 use crate::stream::Input;
+
+/// All matches of one batch are held at once.
+const MAX_MATCH_COUNT: u32 = 16;
 
 /// `time` is output `time_index` of `join`.
 pub(crate) fn find_join_source<'a>(
@@ -53,7 +56,10 @@ pub(crate) fn find_join_source<'a>(
             tests_membership(join).then(|| ValueSet::new(build_keys.columns[0].clone()));
         let mut table = JoinTable::new(&build_keys, Some(&mut build_rows));
         let ignores_repeats = !join.kind.outputs_right_columns() && join.residual.is_none();
-        require(ignores_repeats || table.get_repeated_keys().is_none())?;
+        let has_few_repeats = table.get_repeated_keys().is_none_or(|(offsets, _)| {
+            offsets.windows(2).all(|pair| pair[1] - pair[0] <= MAX_MATCH_COUNT)
+        });
+        require(ignores_repeats || has_few_repeats)?;
         let mut prober = Prober::new(join, build_side, &build_rows, &columns, context);
         let input = source.open_cursor(probe_filters)?;
         Ok(map_rows(input, time_index, move |rows, sink| {

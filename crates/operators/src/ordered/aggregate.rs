@@ -35,13 +35,7 @@ pub(crate) fn aggregate_in_order(
     filters: &[RuntimeFilter],
     sink: &mut Sink<'_>,
 ) -> Result<(Outcome, usize)> {
-    let find_source = |(index, (_, key)): (usize, &(ColumnId, Expr))| {
-        let source = Source::find_large(input, find_time_column(key)?, context)?;
-        has_many_groups(aggregate, index, &source, context).then_some((index, source))
-    };
-    let keys = aggregate.group_by.iter().enumerate();
-    let Some((time_index, source)) =
-        keys.filter(|_| has_plain_keys(aggregate)).find_map(find_source)
+    let Some(OrderedKey { time_index, source, .. }) = find_ordered_key(aggregate, input, context)
     else {
         return Ok((Outcome::DECLINED, 0));
     };
@@ -58,6 +52,26 @@ pub(crate) fn aggregate_in_order(
     Ok((outcome?, time_index))
 }
 
+/// A group key in whose order the input can be read.
+pub(super) struct OrderedKey<'a> {
+    time_index: usize,
+    source: Source<'a>,
+    pub group_count: u64,
+}
+
+pub(super) fn find_ordered_key<'a>(
+    aggregate: &Aggregate,
+    input: Input<'a>,
+    context: &'a LocalContext,
+) -> Option<OrderedKey<'a>> {
+    let mut keys = aggregate.group_by.iter().enumerate().filter(|_| has_plain_keys(aggregate));
+    keys.find_map(|(time_index, (_, key))| {
+        let source = Source::find_large(input, find_time_column(key)?, context)?;
+        let group_count = estimate_group_count(aggregate, time_index, &source, context)?;
+        Some(OrderedKey { time_index, source, group_count })
+    })
+}
+
 pub(crate) fn find_aggregate_source<'a>(
     aggregate: &'a Aggregate,
     time_index: usize,
@@ -66,7 +80,7 @@ pub(crate) fn find_aggregate_source<'a>(
     let (_, key) = aggregate.group_by.get(time_index).filter(|_| has_plain_keys(aggregate))?;
     let time = find_time_column(key)?;
     let source = Source::find(&aggregate.input, time, context)
-        .filter(|source| has_many_groups(aggregate, time_index, source, context))?;
+        .filter(|source| estimate_group_count(aggregate, time_index, source, context).is_some())?;
     let summary = source.summary.clone().map_times(key, time)?;
     Some(Source::new(time_index, summary, move |filters| {
         let mut groups = OrderedAggregate::open(aggregate, time_index, source, &filters, context)?;
@@ -90,12 +104,13 @@ fn list_other_keys(aggregate: &Aggregate, time_index: usize) -> impl Iterator<It
     keys.filter(move |(index, _)| *index != time_index).map(|(_, (_, key))| key)
 }
 
-fn has_many_groups(
+/// Returns `None` if a hash table or the partial aggregates of segments are faster.
+fn estimate_group_count(
     aggregate: &Aggregate,
     time_index: usize,
     source: &Source<'_>,
     context: &LocalContext,
-) -> bool {
+) -> Option<u64> {
     let (input, key): (&Plan, _) = (&aggregate.input, &aggregate.group_by[time_index].1);
     let bucket_count =
         find_time_column(key).and_then(|time| source.summary.count_buckets(key, time)).unwrap_or(1);
@@ -109,10 +124,11 @@ fn has_many_groups(
     let has_partials = aggregate.calls.iter().all(|(_, call)| call.is_mergeable())
         && ScanPipeline::from_plan(input, context).is_some();
     let min_group_count = context.resources.limits.min_ordered_row_count as u64;
-    min_group_count == 0
+    let is_worthwhile = min_group_count == 0
         || bucket_count > 1
             && group_count >= min_group_count
-            && !(has_partials && row_count >= MAX_SCANNED_ROWS_PER_GROUP * group_count)
+            && !(has_partials && row_count >= MAX_SCANNED_ROWS_PER_GROUP * group_count);
+    is_worthwhile.then_some(group_count)
 }
 
 struct OrderedAggregate<'a> {
@@ -271,15 +287,19 @@ impl<'a> OrderedAggregate<'a> {
         Ok(Some(output))
     }
 
-    /// Returns the first row of the last bucket of `keys`, if the buckets before it should be output.
+    /// Returns a row of `keys` that starts a bucket, if the buckets before it should be output.
     fn find_output_boundary(&self, keys: &Batch) -> Attempt<Option<usize>> {
         let Some(times) = get_times(&keys.columns[self.time_index])? else {
             return Ok(self.bucket.0.map(|_| 0));
         };
+        let min_row_count = self.context.resources.limits.batch_row_count.min(CHUNK_ROW_COUNT / 2);
+        if Some(times[0]) != self.bucket.0 && self.row_count >= min_row_count {
+            return Ok(Some(0));
+        }
+        // Dividing a batch copies it, so that waits for a larger output.
         let last_time = times[times.len() - 1];
         let boundary = times.partition_point(|&time| time < last_time);
-        let min_row_count = self.context.resources.limits.batch_row_count.min(CHUNK_ROW_COUNT / 2);
-        let is_due = Some(last_time) != self.bucket.0 && self.row_count + boundary >= min_row_count;
+        let is_due = Some(last_time) != self.bucket.0 && self.row_count >= 4 * min_row_count;
         Ok(is_due.then_some(boundary))
     }
 }

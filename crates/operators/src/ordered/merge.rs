@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, ColumnData, find_set_indexes};
 
+use super::splice::{Piece, splice_rows};
 use super::{Attempt, Interruption, StateMemory, TextInterner};
 use crate::LocalContext;
 use crate::stream::CHUNK_ROW_COUNT;
@@ -92,36 +93,31 @@ impl<'a> RunMerger<'a> {
 
     /// Releases the rows up to and including `time`.
     pub fn release_until(&mut self, time: i64) -> Attempt<()> {
-        let mut pieces = Vec::new();
-        for run in self.runs.iter_mut().filter(|run| run.next_time <= time) {
-            let times = &get_integers(&run.rows, self.time_index)?[run.start..];
-            let length = count_until(times, time);
-            let rows = run.rows.slice(run.start..run.start + length);
-            pieces.push((run.next_time, rows, run.interned_columns.clone()));
-            run.next_time = times.get(length).copied().unwrap_or(i64::MAX);
-            run.start += length;
+        let mut runs = std::mem::take(&mut self.runs);
+        let (mut sources, mut times) = (Vec::new(), Vec::new());
+        for run in runs.iter_mut().filter(|run| run.next_time <= time) {
+            self.update_dictionaries(run);
+            let Run { rows, start, next_time, .. } = run;
+            let run_times = get_integers(rows, self.time_index)?;
+            let end = *start + count_until(&run_times[*start..], time);
+            times.push((*start, &run_times[*start..end]));
+            sources.push(&*rows);
+            (*start, *next_time) = (end, run_times.get(end).copied().unwrap_or(i64::MAX));
         }
-        self.runs.retain(|run| run.start < run.rows.row_count);
-        // The first rows of a concatenation stay where they are, and others are inserted.
-        let row_count: usize = pieces.iter().map(|piece| piece.1.row_count).sum();
-        pieces.sort_by_key(|(time, rows, _)| (2 * rows.row_count < row_count, *time));
-        let pieces = Vec::from_iter(pieces.into_iter().map(|(_, mut rows, interned_columns)| {
-            interned_columns.iter().for_each(|&index| self.update_dictionary(&mut rows, index));
-            rows
-        }));
-        if !pieces.is_empty() {
-            let rows = Batch::concatenate(self.interners.len(), &pieces);
-            self.queue_rows(&sort_by_time(rows, self.time_index)?);
+        if !sources.is_empty() {
+            let (pieces, is_sorted) = order_pieces(&times);
+            let rows = splice_rows(&sources, &pieces);
+            self.queue_rows(&if is_sorted { rows } else { sort_by_time(rows, self.time_index)? });
         }
+        runs.retain(|run| run.start < run.rows.row_count);
+        self.runs = runs;
         self.reserve_runs()
     }
 
     pub fn release_all(&mut self) -> Attempt<()> {
         self.release_until(i64::MAX)?;
         for mut run in std::mem::take(&mut self.null_rows) {
-            for &index in &run.interned_columns {
-                self.update_dictionary(&mut run.rows, index);
-            }
+            self.update_dictionaries(&mut run);
             self.queue_rows(&run.rows);
         }
         Ok(())
@@ -139,13 +135,15 @@ impl<'a> RunMerger<'a> {
     }
 
     /// An earlier dictionary of an interner is a prefix of its current one.
-    fn update_dictionary(&self, rows: &mut Batch, index: usize) {
-        if let Some(current) = self.interners[index].get_dictionary()
-            && matches!(&rows.columns[index].data, ColumnData::Text { dictionary, .. } if !Arc::ptr_eq(dictionary, &current))
-            && let ColumnData::Text { dictionary, .. } =
-                &mut Arc::make_mut(&mut rows.columns[index]).data
-        {
-            *dictionary = current;
+    fn update_dictionaries(&self, run: &mut Run) {
+        for &index in &run.interned_columns {
+            let column = &mut run.rows.columns[index];
+            if let Some(current) = self.interners[index].get_dictionary()
+                && matches!(&column.data, ColumnData::Text { dictionary, .. } if !Arc::ptr_eq(dictionary, &current))
+                && let ColumnData::Text { dictionary, .. } = &mut Arc::make_mut(column).data
+            {
+                *dictionary = current;
+            }
         }
     }
 
@@ -183,6 +181,53 @@ pub(crate) fn count_until(times: &[i64], limit: i64) -> usize {
         end *= 4;
     }
     times[..end.min(times.len())].partition_point(|&time| time <= limit)
+}
+
+/// Each of `runs` has its first row and its ascending times. Returns pieces that cover them, and whether
+/// those are in order. Long runs usually follow each other, and the rows of short ones lie between.
+fn order_pieces(runs: &[(usize, &[i64])]) -> (Vec<Piece>, bool) {
+    let mut indexes = Vec::from_iter(0..runs.len());
+    indexes.sort_by_key(|&index| std::cmp::Reverse(runs[index].1.len()));
+    let (mut chain, mut displaced): (Vec<usize>, Vec<usize>) = (Vec::new(), Vec::new());
+    let get_bounds = |index: usize| (runs[index].1[0], runs[index].1[runs[index].1.len() - 1]);
+    for index in indexes {
+        let (min, max) = get_bounds(index);
+        let position = chain.partition_point(|&other| get_bounds(other).1 <= min);
+        match chain.get(position).is_none_or(|&other| max <= get_bounds(other).0) {
+            true => chain.insert(position, index),
+            false => displaced.push(index),
+        }
+    }
+    let count_rows =
+        |indexes: &[usize]| indexes.iter().map(|&index| runs[index].1.len()).sum::<usize>();
+    if MIN_ROWS_PER_SEARCH * count_rows(&displaced) > count_rows(&chain) {
+        let create_piece =
+            |&index: &usize| (index, runs[index].0..runs[index].0 + runs[index].1.len());
+        return (chain.iter().chain(&displaced).map(create_piece).collect(), false);
+    }
+    let mut rows = Vec::from_iter(displaced.into_iter().flat_map(|index| {
+        runs[index].1.iter().zip(runs[index].0..).map(move |(&time, row)| (time, index, row))
+    }));
+    rows.sort_unstable();
+    let (mut pieces, mut rows) =
+        (Vec::with_capacity(2 * rows.len() + chain.len()), rows.into_iter().peekable());
+    let add_row =
+        |pieces: &mut Vec<Piece>, (_, source, row): (i64, usize, usize)| match pieces.last_mut() {
+            Some((last_source, rows)) if *last_source == source && rows.end == row => rows.end += 1,
+            _ => pieces.push((source, row..row + 1)),
+        };
+    for index in chain {
+        let (mut start, mut times) = runs[index];
+        while let Some(row) = rows.next_if(|row| row.0 < get_bounds(index).1) {
+            let count = count_until(times, row.0);
+            pieces.extend((count > 0).then_some((index, start..start + count)));
+            (start, times) = (start + count, &times[count..]);
+            add_row(&mut pieces, row);
+        }
+        pieces.push((index, start..start + times.len()));
+    }
+    rows.for_each(|row| add_row(&mut pieces, row));
+    (pieces, true)
 }
 
 /// No time of `rows` is NULL.

@@ -11,19 +11,21 @@
 mod aggregate;
 mod distinct_count;
 mod merge;
-mod monotone;
 mod source;
+mod splice;
+mod streaming;
 mod text_interner;
 mod time_groups;
 
 pub(crate) use aggregate::{aggregate_in_order, find_aggregate_source};
+pub(crate) use cutwise_algebra::find_time_column;
 use cutwise_types::simd::map_slice;
-use cutwise_types::{Batch, Column, ColumnData, DataType, Error, Result};
+use cutwise_types::{Batch, Column, ColumnData, Error, Result};
 pub(crate) use merge::{RunMerger, count_until, is_ascending};
-pub(crate) use monotone::find_time_column;
 pub(crate) use source::{
     OrderSummary, Source, collect_state, is_repeatable, map_rows, open_rows, project_rows,
 };
+pub use streaming::{estimate_streamed_row_count, streams_in_time_order};
 pub(crate) use text_interner::TextInterner;
 pub(crate) use time_groups::TimeGroups;
 
@@ -91,10 +93,6 @@ pub(crate) fn skip_emitted_rows(
         ),
     };
     emit_batch(rows.filter(&is_later), sink)
-}
-
-pub(crate) fn is_time_type(data_type: &DataType) -> bool {
-    data_type.is_datetime() || data_type.is_integer()
 }
 
 /// Returns the times of a cursor's batch, or `None` if they are NULL.

@@ -178,7 +178,7 @@ impl<'a> Source<'a> {
         let mut summary = OrderSummary::default();
         for (source, input) in sources.iter().zip(inputs) {
             let part = source.as_ref().map_or_else(
-                || summarize_unordered(input, context),
+                || summarize_unordered(input, time_index, context),
                 |source| source.summary.clone(),
             );
             summary.row_count = summary.row_count.saturating_add(part.row_count);
@@ -214,13 +214,30 @@ impl<'a> Source<'a> {
     }
 }
 
-fn summarize_unordered(plan: &Plan, context: &LocalContext) -> OrderSummary {
+fn summarize_unordered(plan: &Plan, time_index: usize, context: &LocalContext) -> OrderSummary {
     let row_count = estimate_row_count(Input::Plan(plan), true, context);
     OrderSummary {
         row_count,
         sorted_row_count: row_count,
         sample_times: Vec::new(),
-        may_have_nulls: true,
+        may_have_nulls: may_have_nulls(plan, time_index, context),
+    }
+}
+
+fn may_have_nulls(plan: &Plan, index: usize, context: &LocalContext) -> bool {
+    match plan {
+        Plan::Project { input, columns } => {
+            let source = input
+                .get_column_ids()
+                .iter()
+                .position(|&id| columns[index].1.as_column() == Some(id));
+            source.is_none_or(|index| may_have_nulls(input, index, context))
+        }
+        Plan::Reference { id, .. } => context.relations.get(id).is_none_or(|relation| {
+            relation.source.is_some() || relation.batch.columns[index].count_nulls() > 0
+        }),
+        Plan::At { input, .. } => may_have_nulls(input, index, context),
+        _ => true,
     }
 }
 
@@ -325,7 +342,7 @@ impl Cursor for UnionCursor<'_> {
     }
 }
 
-/// Applies `map` to each batch of `input`. It pushes at most one row for each input row.
+/// Applies `map` to each batch of `input`. It pushes at most a few rows for each input row.
 pub(crate) fn map_rows<'a>(
     input: BoxedCursor<'a>,
     time_index: usize,

@@ -236,14 +236,18 @@ impl Cursor for OrderedScan<'_> {
             let block_count = self.merger.count_runs() / RUNS_PER_MERGED_BLOCK;
             let min_row_count =
                 self.context.resources.limits.batch_row_count.min(BLOCK_ROW_COUNT / 2);
-            let mut row_count = 0;
+            let (mut row_count, mut last_min_time) = (0, i64::MAX);
             while row_count < min_row_count + block_count * BLOCK_ROW_COUNT
                 && let Some(block) = self.blocks.pop()
             {
                 row_count += self.read_block(block)?;
+                last_min_time = block.min_time;
             }
             match self.blocks.last() {
-                Some(block) => self.merger.release_until(block.min_time)?,
+                // Consumers prefer all rows of a time in one batch, unless they fill several.
+                Some(block) => self
+                    .merger
+                    .release_until(block.min_time - i64::from(last_min_time < block.min_time))?,
                 None if self.merger.is_empty() => return Ok(None),
                 None => self.merger.release_all()?,
             }

@@ -17,7 +17,7 @@ use cutwise_expression::Expr;
 use cutwise_types::{Column, ColumnData, Result, Value};
 use frame::Page;
 use rows::SortedRows;
-pub(crate) use streaming::find_window_source;
+pub(crate) use streaming::{find_window_source, has_ordered_input};
 use top_rows::{RankLimit, stream_top_rows};
 
 use crate::LocalContext;

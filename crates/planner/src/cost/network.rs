@@ -41,6 +41,8 @@ pub struct Transfer {
     pub busy_seconds: f64,
     /// Whether an equally long transfer crosses the same cut in the other direction meanwhile.
     pub is_duplex: bool,
+    /// Further bytes that the statistics could not have shown, and that cause no new plan.
+    pub slack_bytes: f64,
 }
 
 impl Transfer {
@@ -159,6 +161,7 @@ impl<'a> Network<'a> {
             latency_seconds: span.latency_seconds + span.hop_count * frame_seconds,
             busy_seconds: (total_bytes / total_rate).max(largest_bytes / terminal_rate),
             is_duplex: false,
+            slack_bytes: 0.0,
         }
     }
 

@@ -90,8 +90,8 @@ pub fn choose_size_limit(
     // Fewer bytes take less time than a new attempt.
     let min_bytes = (REPLANNING_SECONDS + plan_cost.latency_seconds) * planner.network.link_rate;
     Ok(SizeLimit {
-        sender_bytes: round_limit(sender_bytes.max(min_bytes))?,
-        expected_bytes: round_limit(expected_bytes)?,
+        sender_bytes: round_limit((sender_bytes + transfer.slack_bytes).max(min_bytes))?,
+        expected_bytes: round_limit(expected_bytes + transfer.slack_bytes)?,
         tolerated_bytes: round_limit(tolerated_seconds * rate)?,
         counts_keys,
         fingerprint: input.get_fingerprint(),

@@ -6,16 +6,36 @@
 use std::rc::Rc;
 
 use cutwise_algebra::{
-    AggregateCall, AggregateFunction, ExchangeKind, JoinKey, JoinKind, Plan, pass_fields,
+    AggregateCall, AggregateFunction, Combine, ExchangeKind, JoinKey, JoinKind, Plan, pass_fields,
 };
 use cutwise_expression::{Expr, Field, Function};
 use cutwise_types::{DataType, NodeSet};
 
 use crate::alternative::{PlanAlternative, compute_hash};
 use crate::estimation::profile::Profile;
+use crate::output::simplify::find_definition;
 use crate::planner::Planner;
 use crate::strategies::join_placement::{create_join, has_large_message};
 use crate::strategies::partitioning::Partitioner;
+
+/// Fewer groups on a node are held, and divided by their keys afterwards.
+const MIN_STREAMED_GROUP_COUNT: f64 = 250_000.0;
+/// The time to hold a group, and to merge it again with those that the node receives.
+const HELD_GROUP_SECONDS: f64 = 50e-9;
+/// The assumed share of the rows whose key several nodes have, and of those that may have to move.
+/// Sketches of distinct counts cannot show so few.
+const MIN_SHARED_SHARE: f64 = 0.02;
+const UNSEEN_REMOTE_SHARE: f64 = 0.01;
+const SHARED_ROWS_PER_REMOTE_ROW: f64 = 4.0;
+
+/// The rows that are not on the node of their key.
+#[derive(Clone, Copy)]
+struct RemoteRows {
+    lineage: u64,
+    count: f64,
+    /// See [`Transfer::slack_bytes`](crate::cost::network::Transfer::slack_bytes).
+    slack_bytes: f64,
+}
 
 pub struct Directory {
     /// The keys, and the index of each key's node. These rows are on one node.
@@ -28,6 +48,19 @@ fn combine_integers(function: Function, left: Expr, right: Expr) -> Expr {
     Expr::call(function, vec![left, right], DataType::BigInt)
 }
 
+fn should_use_directory(planner: &Planner, input: &PlanAlternative, keys: &[Expr]) -> bool {
+    if !planner.options.key_directory || !planner.has_search_budget() || input.nodes.len() == 1 {
+        return false;
+    }
+    let key_count = input.profile.count_keys(keys).total;
+    // Each key travels to the centre and back.
+    let is_promising = 2.0 * key_count < input.count_combined_rows()
+        && 2.0 * key_count >= input.profile.count_active_nodes()
+        && input.profile.estimate_remote_share(keys).is_some_and(|share| share < 0.5)
+        && has_large_message(planner, input);
+    is_promising || planner.policy.tries_all_strategies()
+}
+
 /// Brings the rows with equal `keys` together, and combines them. Unless `moves_nulls`, the caller
 /// discards rows with a NULL key. Returns `None` if the keys have no locality, or are too many.
 pub fn partition_by_directory(
@@ -36,16 +69,7 @@ pub fn partition_by_directory(
     keys: &[Expr],
     moves_nulls: bool,
 ) -> Option<Rc<PlanAlternative>> {
-    if !planner.options.key_directory || !planner.has_search_budget() || input.nodes.len() == 1 {
-        return None;
-    }
-    let key_count = input.profile.count_keys(keys).total;
-    // Each key travels to the centre and back.
-    let is_promising = 2.0 * key_count < input.count_combined_rows()
-        && 2.0 * key_count >= input.profile.count_active_nodes()
-        && input.profile.estimate_remote_share(keys).is_some_and(|share| share < 0.5)
-        && has_large_message(planner, input);
-    if !is_promising && !planner.policy.tries_all_strategies() {
+    if !should_use_directory(planner, input, keys) {
         return None;
     }
     let input = planner.share_rows(input);
@@ -59,12 +83,84 @@ pub fn partition_by_directory(
     let mut profile = directory.entries.profile.clone();
     profile.clear_placement();
     directory.copies = Rc::new(PlanAlternative { profile, ..Rc::unwrap_or_clone(union) });
+    let group_count = input.profile.get_largest_row_count();
+    if matches!(input.combine, Combine::Merge { .. }) && group_count >= MIN_STREAMED_GROUP_COUNT {
+        Rc::make_mut(&mut rows).cost.add_compute(group_count * HELD_GROUP_SECONDS);
+    }
     let profile = &mut Rc::make_mut(&mut rows).profile;
     profile.partition_keys = keys.iter().map(Expr::as_column).collect();
     profile.partitioner = Some(Partitioner::Directory(Rc::new(directory)));
     profile.row_count = input.count_combined_rows();
     profile.limit_distinct_counts();
     Some(planner.merge_locally(&rows, &input.combine))
+}
+
+/// As [`partition_by_directory`], for a `partial` aggregate with too many groups to hold. The groups of
+/// a key that one node has are final, and stream. Those of the other keys are computed apart, and merged.
+pub fn merge_by_directory(
+    planner: &Planner,
+    partial: &Rc<PlanAlternative>,
+    keys: &[Expr],
+) -> Option<Rc<PlanAlternative>> {
+    let (Plan::Aggregate(aggregate), [rows], Combine::Merge { key_count, .. }) =
+        (&partial.operator, &partial.inputs[..], &partial.combine)
+    else {
+        return None;
+    };
+    let is_large = partial.profile.get_largest_row_count() >= MIN_STREAMED_GROUP_COUNT;
+    if *key_count != aggregate.group_by.len()
+        || !(is_large || planner.policy.tries_all_strategies())
+        || !should_use_directory(planner, partial, keys)
+    {
+        return None;
+    }
+    let find_definition = |key: &Expr| find_definition(&aggregate.group_by, key.as_column()?);
+    let row_keys = keys.iter().map(find_definition).collect::<Option<Vec<_>>>()?;
+    let rows = planner.share_rows(rows);
+    let (entries, [shared_entries, _]) = elect_nodes(planner, &rows, &row_keys);
+    let copies =
+        planner.create_shared_value(&planner.broadcast_rows(&shared_entries, &rows.nodes)[0]);
+    let aggregate_rows = |rows: &Rc<PlanAlternative>| {
+        planner.aggregate_partially(rows, aggregate.group_by.clone(), aggregate.calls.clone())
+    };
+    let select_rows = |kind, input: &Rc<PlanAlternative>, keys: &[Expr], share: f64| {
+        let (join_keys, mut profile) = (match_entries(keys, &copies, true), input.profile.clone());
+        profile.sample_rows(share);
+        let rows = planner.create_join_alternative(
+            &create_join(kind, join_keys, None),
+            input,
+            &copies,
+            profile,
+        );
+        Rc::new(PlanAlternative { lineage: compute_hash((input.lineage, kind)), ..rows })
+    };
+    let remote_rows = estimate_remote_rows(planner, partial, keys, &rows.nodes);
+    let remote_share = remote_rows.count / partial.profile.row_count;
+    let shared_share = (MIN_SHARED_SHARE + SHARED_ROWS_PER_REMOTE_ROW * remote_share).min(1.0);
+    let mut shared_groups =
+        aggregate_rows(&select_rows(JoinKind::Semi, &rows, &row_keys, shared_share));
+    let profile = &mut Rc::make_mut(&mut shared_groups).profile;
+    *profile = partial.profile.clone();
+    profile.sample_rows(shared_share);
+    let private_groups = select_rows(JoinKind::Anti, &aggregate_rows(&rows), keys, 1.0);
+    let directory = Directory { entries, copies };
+    let shared_groups = move_rows(planner, &shared_groups, keys, &directory, true, remote_rows);
+    let parts = vec![private_groups, planner.merge_locally(&shared_groups, &partial.combine)];
+    let mut profile = partial.profile.clone();
+    profile.clear_placement();
+    profile.partition_keys = keys.iter().map(Expr::as_column).collect();
+    profile.row_count = partial.count_combined_rows();
+    profile.limit_distinct_counts();
+    let groups = Rc::unwrap_or_clone(planner.unite_parts(parts, profile, partial.lineage));
+    Some(Rc::new(PlanAlternative { combine: partial.combine.clone(), ..groups }))
+}
+
+/// Pairs `keys` with the first columns of `entries`.
+fn match_entries(keys: &[Expr], entries: &PlanAlternative, nulls_equal: bool) -> Vec<JoinKey> {
+    let pairs = keys.iter().zip(entries.profile.list_fields());
+    pairs
+        .map(|(key, field)| JoinKey { left: key.clone(), right: field.to_expr(), nulls_equal })
+        .collect()
 }
 
 /// Each node votes with its row count followed by its index, and the greatest vote wins. Returns
@@ -131,16 +227,47 @@ pub fn move_remote_rows(
     directory: &Directory,
     moves_nulls: bool,
 ) -> Rc<PlanAlternative> {
+    let remote_rows = estimate_remote_rows(planner, input, keys, &directory.copies.nodes);
+    move_rows(planner, input, keys, directory, moves_nulls, remote_rows)
+}
+
+/// The executor stops the exchange if more rows move, and the next plan knows their number.
+fn estimate_remote_rows(
+    planner: &Planner,
+    input: &PlanAlternative,
+    keys: &[Expr],
+    receivers: &NodeSet,
+) -> RemoteRows {
+    let signatures: Vec<_> =
+        input.profile.profile_keys(keys).iter().map(|key| key.signature).collect();
+    let lineage = compute_hash(signatures);
+    let remote_share = input.profile.estimate_remote_share(keys).map_or(1.0, f64::from);
+    let resident_share = input.nodes.intersection(receivers).len() as f64
+        / input.nodes.len().max(receivers.len()) as f64
+        * (1.0 - remote_share);
+    let profile = Profile { reductions: Default::default(), ..input.profile.clone() };
+    let count = ((1.0 - resident_share) * input.count_combined_rows())
+        .max(planner.estimator.find_observed_row_count(lineage, &profile));
+    let mut sample = input.clone();
+    sample.profile.sample_rows(UNSEEN_REMOTE_SHARE);
+    let is_guess = count < sample.profile.row_count;
+    let slack_bytes =
+        f64::from(is_guess) * planner.estimator.estimate_message_size(&sample).sent_bytes;
+    RemoteRows { lineage, count, slack_bytes }
+}
+
+fn move_rows(
+    planner: &Planner,
+    input: &Rc<PlanAlternative>,
+    keys: &[Expr],
+    directory: &Directory,
+    moves_nulls: bool,
+    RemoteRows { lineage, count: remote_count, slack_bytes }: RemoteRows,
+) -> Rc<PlanAlternative> {
     let (input, fields) = (&planner.share_rows(input), input.profile.list_fields());
-    let mut entry_fields = directory.entries.profile.list_fields();
-    let receiver = entry_fields.remove(keys.len());
+    let receiver = directory.entries.profile.list_fields().remove(keys.len());
     let foreign_entries = select_foreign_entries(planner, directory, &receiver, &input.nodes);
-    let create_key = |(key, field): (&Expr, &Field)| JoinKey {
-        left: key.clone(),
-        right: field.to_expr(),
-        nulls_equal: moves_nulls,
-    };
-    let join_keys: Vec<_> = keys.iter().zip(&entry_fields).map(create_key).collect();
+    let join_keys = match_entries(keys, &directory.entries, moves_nulls);
     let select_rows = |kind, profile| {
         planner.create_join_alternative(
             &create_join(kind, join_keys.clone(), None),
@@ -152,24 +279,14 @@ pub fn move_remote_rows(
     let resident_rows = Rc::new(select_rows(JoinKind::Anti, input.profile.clone()));
 
     let receivers = &directory.copies.nodes;
-    let signatures: Vec<_> =
-        input.profile.profile_keys(keys).iter().map(|key| key.signature).collect();
-    let lineage = compute_hash(signatures);
-    // The executor stops the exchange if more rows move, and the next plan knows their number.
-    let remote_share = input.profile.estimate_remote_share(keys).map_or(1.0, f64::from);
-    let resident_share = input.nodes.intersection(receivers).len() as f64
-        / input.nodes.len().max(receivers.len()) as f64
-        * (1.0 - remote_share);
-    let mut profile = input.profile.clone();
-    profile.reductions = Default::default();
-    let remote_count = ((1.0 - resident_share) * input.count_combined_rows())
-        .max(planner.estimator.find_observed_row_count(lineage, &profile));
+    let mut profile = Profile { reductions: Default::default(), ..input.profile.clone() };
     profile.sample_rows((remote_count / profile.row_count).min(1.0));
     profile.columns.extend(foreign_entries.profile.columns.iter().cloned());
     let remote_rows = Rc::new(PlanAlternative { lineage, ..select_rows(JoinKind::Inner, profile) });
     let remote_rows =
         planner.select_fields(&remote_rows, [fields.clone(), vec![receiver.clone()]].concat());
-    let received_rows = send_to_nodes(planner, &remote_rows, receiver.to_expr(), receivers);
+    let received_rows =
+        send_to_nodes(planner, &remote_rows, receiver.to_expr(), receivers, slack_bytes);
 
     let inputs = vec![resident_rows, planner.select_fields(&received_rows, fields.clone())];
     let mut union = Rc::unwrap_or_clone(planner.create_union(inputs, &fields));
@@ -205,12 +322,14 @@ fn send_to_nodes(
     input: &Rc<PlanAlternative>,
     receiver: Expr,
     receivers: &Rc<NodeSet>,
+    slack_bytes: f64,
 ) -> Rc<PlanAlternative> {
     // Only a node that has rows wins an election.
     let sender_count = input.profile.count_active_nodes();
     let pair_count = sender_count * (receivers.len() as f64).min(input.profile.source_node_count);
     let message_count = input.profile.row_count.min(pair_count);
     let mut transfer = planner.price_routed_rows(input, receivers, message_count);
+    transfer.slack_bytes = slack_bytes;
     // The receivers learn their senders by a pass up and down the central tree.
     let centre = planner.network.find_centre(receivers).unwrap_or(planner.context.coordinator);
     transfer.latency_seconds = 2.0 * planner.network.get_span(centre, receivers).latency_seconds;

@@ -145,6 +145,7 @@ fn price_holder_exchange(
         latency_seconds: widespread_seconds.max(max_hop_count * network.round_seconds),
         busy_seconds: (busiest_bytes + 2.0 * widespread_bytes) / network.link_rate,
         is_duplex: false,
+        slack_bytes: 0.0,
     };
     let rerun_seconds = RERUN_PROBABILITY * 2.0 * span.latency_seconds;
     Some(HolderCost {

@@ -154,7 +154,7 @@ impl<'a> StreamingCall<'a> {
     pub fn reads_row_numbers(&self) -> bool {
         match &self.kernel {
             Kernel::RowNumber | Kernel::Rank => true,
-            Kernel::Aggregate { frames, .. } => matches!(frames.start, FrameStart::EarlierRows(_)),
+            Kernel::Aggregate { frames, .. } => frames.reads_row_numbers(),
             Kernel::Value(_) | Kernel::DenseRank(_) => false,
         }
     }

@@ -1,7 +1,8 @@
 //! Counts, sums and extrema over frames that end at the current row.
 //!
-//! Each partition has a queue of the values that will leave its frame, each with a *coordinate*: its
-//! row number or its time. An extremum queues only the values that no later one surpasses.
+//! A sum over a fixed number of rows keeps them in a ring. Otherwise each partition has a queue of the
+//! values that will leave its frame, each with a *coordinate*: its row number or its time. An extremum
+//! queues only the values that no later one surpasses.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -33,7 +34,7 @@ pub(super) enum FrameStart<'a> {
 
 pub(super) struct FrameAggregate<'a> {
     call: &'a AggregateCall,
-    pub start: FrameStart<'a>,
+    start: FrameStart<'a>,
     format: Format,
     integers: Frames<i64>,
     /// For sums of doubles: multiples of two to the power of `unit`.
@@ -50,14 +51,20 @@ struct Additions<'a> {
     key_count: usize,
     /// The rows without a value.
     nulls: Option<&'a [bool]>,
-    /// Each row's coordinate and the least one of its frame, unless the frames are unbounded.
+    /// Each row's coordinate and the least one of its frame, if queues hold the frames.
     bounds: Option<(&'a [i64], &'a [i64])>,
+    /// Replaces `bounds`, unless it is zero.
+    ring_length: usize,
 }
 
 #[derive(Default)]
 struct Frames<T> {
     /// The sum and the number of each partition's values in the frame.
     totals: Vec<(T, i64)>,
+    /// Each entry has a value, and one unless it is skipped.
+    rings: Vec<(T, i64)>,
+    /// The next entry of each partition's ring.
+    positions: Vec<u32>,
     queues: Vec<VecDeque<(i64, T)>>,
     /// The capacity of `queues`, before the last `unmeasured_row_count` rows.
     queue_capacity: usize,
@@ -80,9 +87,22 @@ impl<'a> FrameAggregate<'a> {
 
     pub fn estimate_bytes(&self, key_count: usize) -> usize {
         match self.unit {
-            Some(_) => self.multiples.estimate_bytes(key_count),
-            None => self.integers.estimate_bytes(key_count),
+            Some(_) => self.multiples.estimate_bytes(key_count, self.get_ring_length()),
+            None => self.integers.estimate_bytes(key_count, self.get_ring_length()),
         }
+    }
+
+    fn get_ring_length(&self) -> usize {
+        match self.start {
+            FrameStart::EarlierRows(count) if !self.call.function.is_idempotent() => {
+                count as usize + 1
+            }
+            _ => 0,
+        }
+    }
+
+    pub fn reads_row_numbers(&self) -> bool {
+        matches!(self.start, FrameStart::EarlierRows(_)) && self.get_ring_length() == 0
     }
 
     /// Returns the aggregate of each row's frame. A count is an integer, whatever the call's type.
@@ -90,6 +110,7 @@ impl<'a> FrameAggregate<'a> {
         let row_count = inputs.keys.len();
         let bounds = match self.start {
             FrameStart::Unbounded => None,
+            FrameStart::EarlierRows(_) if self.get_ring_length() > 0 => None,
             FrameStart::EarlierRows(count) => Some((
                 inputs.row_numbers,
                 map_slice(inputs.row_numbers, move |number| number - count),
@@ -114,6 +135,7 @@ impl<'a> FrameAggregate<'a> {
             keys: inputs.keys,
             key_count: inputs.key_count,
             nulls: nulls.as_deref(),
+            ring_length: self.get_ring_length(),
             bounds: bounds.as_ref().map(|(coordinates, starts)| (*coordinates, starts.as_slice())),
         };
         let Some(values) = values.filter(|_| self.call.function != AggregateFunction::Count) else {
@@ -242,8 +264,8 @@ fn restore_float(word: i64) -> f64 {
 }
 
 impl<T: Copy + Default + Ord + AddAssign + SubAssign> Frames<T> {
-    fn estimate_bytes(&self, key_count: usize) -> usize {
-        key_count * (size_of::<(T, i64)>() + size_of::<VecDeque<(i64, T)>>())
+    fn estimate_bytes(&self, key_count: usize, ring_length: usize) -> usize {
+        key_count * ((1 + ring_length) * size_of::<(T, i64)>() + size_of::<VecDeque<(i64, T)>>())
             + (self.queue_capacity + self.unmeasured_row_count) * size_of::<(i64, T)>()
     }
 
@@ -262,27 +284,46 @@ impl<T: Copy + Default + Ord + AddAssign + SubAssign> Frames<T> {
     /// Returns the sum and the count of each frame. A skipped row has the value zero.
     fn add_to_sums(&mut self, additions: &Additions<'_>, values: &[T]) -> (Vec<T>, Vec<i64>) {
         self.prepare_partitions(additions);
-        let (mut sums, mut counts) = (vec![T::default(); values.len()], vec![0; values.len()]);
-        let results = sums.iter_mut().zip(&mut counts);
-        for (row, ((&key, &value), results)) in
-            additions.keys.iter().zip(values).zip(results).enumerate()
-        {
-            let (mut sum, mut count) = self.totals[key as usize];
-            let has_value = additions.nulls.is_none_or(|nulls| !nulls[row]);
-            if let Some((coordinates, starts)) = additions.bounds {
-                let queue = &mut self.queues[key as usize];
-                while let Some((_, old_value)) = queue.pop_front_if(|entry| entry.0 < starts[row]) {
-                    sum -= old_value;
-                    count -= 1;
+        let (mut sums, mut counts) = (values.to_vec(), vec![1; values.len()]);
+        if let Some(nulls) = additions.nulls {
+            counts = map_slice(nulls, |is_null| i64::from(!is_null));
+        }
+        let (totals, length) = (self.totals.as_mut_slice(), additions.ring_length);
+        let rows =
+            additions.keys.iter().map(|&key| key as usize).zip(sums.iter_mut().zip(&mut counts));
+        // Each row's value and count are replaced by those of its frame.
+        let mut add_row = |key: usize, (sum, count): (&mut T, &mut i64), removed: (T, i64)| {
+            let total = &mut totals[key];
+            *sum += total.0;
+            *sum -= removed.0;
+            *count += total.1 - removed.1;
+            *total = (*sum, *count);
+        };
+        if let Some((coordinates, starts)) = additions.bounds {
+            for ((key, row), (&coordinate, &start)) in rows.zip(coordinates.iter().zip(starts)) {
+                let (queue, mut removed) = (&mut self.queues[key], (T::default(), 0));
+                while let Some((_, value)) = queue.pop_front_if(|entry| entry.0 < start) {
+                    removed.0 += value;
+                    removed.1 += 1;
                 }
-                if has_value {
-                    queue.push_back((coordinates[row], value));
+                if *row.1 > 0 {
+                    queue.push_back((coordinate, *row.0));
                 }
+                add_row(key, row, removed);
             }
-            sum += value;
-            count += i64::from(has_value);
-            self.totals[key as usize] = (sum, count);
-            (*results.0, *results.1) = (sum, count);
+        } else if length > 0 {
+            self.positions.resize(additions.key_count, 0);
+            self.rings.resize(additions.key_count * length, Default::default());
+            let (positions, rings) = (self.positions.as_mut_slice(), self.rings.as_mut_slice());
+            for (key, row) in rows {
+                let position = positions[key] as usize;
+                positions[key] = if position + 1 == length { 0 } else { position as u32 + 1 };
+                let removed =
+                    std::mem::replace(&mut rings[key * length + position], (*row.0, *row.1));
+                add_row(key, row, removed);
+            }
+        } else {
+            rows.for_each(|(key, row)| add_row(key, row, Default::default()));
         }
         (sums, counts)
     }

@@ -78,6 +78,11 @@ pub(super) fn stream_in_order(
     })
 }
 
+pub(crate) fn has_ordered_input(window: &Window, context: &LocalContext) -> bool {
+    plan_calls(window, |time| Source::find_large(Input::Plan(&window.input), time, context))
+        .is_some()
+}
+
 /// Returns `None` unless the output of `window` is in the order of `time`.
 pub(crate) fn find_window_source<'a>(
     window: &'a Window,

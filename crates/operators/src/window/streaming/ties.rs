@@ -1,9 +1,11 @@
 //! Orders the rows of a partition that have equal times, as a sort of the whole partition would.
 
+use std::collections::BTreeSet;
 use std::mem::replace;
 
 use cutwise_algebra::{Window, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, evaluate};
+use cutwise_types::simd::map_pairs;
 use cutwise_types::{Batch, ColumnData, Result, find_set_indexes};
 
 use crate::relation::take_indexes;
@@ -56,11 +58,8 @@ impl<'a> TieBreaker<'a> {
         key_count: usize,
         times: Option<&[i64]>,
     ) -> Result<Option<Peers>> {
-        if !self.is_needed || times.is_some_and(|times| !self.may_have_ties(keys, key_count, times))
-        {
-            return Ok(None);
-        }
-        let positions = self.find_tied_rows(keys, key_count, times);
+        let positions =
+            if self.is_needed { self.find_tied_rows(keys, key_count, times) } else { Vec::new() };
         if positions.is_empty() {
             return Ok(None);
         }
@@ -80,7 +79,9 @@ impl<'a> TieBreaker<'a> {
         for (&position, &index) in positions.iter().zip(&order) {
             sources[position as usize] = positions[index as usize];
         }
-        (*rows, *keys) = (rows.take(&sources), take_indexes(keys, &sources));
+        if !order.is_sorted() {
+            (*rows, *keys) = (rows.take(&sources), take_indexes(keys, &sources));
+        }
         Ok(self.reads_peers.then(|| {
             let mut is_first = vec![false; order.len()];
             for key in &sort_columns[..=self.window.order_by.len()] {
@@ -90,21 +91,34 @@ impl<'a> TieBreaker<'a> {
         }))
     }
 
-    fn may_have_ties(&mut self, keys: &[u32], key_count: usize, times: &[i64]) -> bool {
-        self.last_times.resize(key_count, i64::MIN);
-        let last_times = self.last_times.as_mut_slice();
-        let rows = keys.iter().zip(times);
-        rows.fold(false, |is_tied, (&key, &time)| {
-            is_tied | (replace(&mut last_times[key as usize], time) == time)
-        })
-    }
-
+    /// Returns, in ascending order, the rows that equal another in their key and their time.
     fn find_tied_rows(
         &mut self,
         keys: &[u32],
         key_count: usize,
         times: Option<&[i64]>,
     ) -> Vec<u32> {
+        const MAX_SEARCH_COUNT: usize = 8;
+        let Some(times) = times else { return self.link_rows(keys, key_count, None) };
+        self.last_times.resize(key_count, i64::MIN);
+        let last_times = self.last_times.as_mut_slice();
+        let is_repeat = map_pairs(keys, times, move |key, time| {
+            replace(&mut last_times[key as usize], time) == time
+        });
+        let repeats = find_set_indexes(&is_repeat);
+        if repeats.len() > MAX_SEARCH_COUNT {
+            return self.link_rows(keys, key_count, Some(times));
+        }
+        let pairs = repeats.into_iter().filter_map(|row| {
+            let previous =
+                keys[..row as usize].iter().rposition(|&key| key == keys[row as usize])?;
+            Some([previous as u32, row])
+        });
+        Vec::from_iter(BTreeSet::from_iter(pairs.flatten()))
+    }
+
+    /// As [`Self::find_tied_rows`], in time that does not depend on the number of ties.
+    fn link_rows(&mut self, keys: &[u32], key_count: usize, times: Option<&[i64]>) -> Vec<u32> {
         self.last_rows.resize(key_count, 0);
         let mut is_tied = vec![false; keys.len()];
         for (row, &key) in keys.iter().enumerate() {

@@ -173,12 +173,15 @@ impl BlockSearch<'_> {
         if keys.iter().any(|key| key.estimate.is_nearly_unique) {
             return Some(false);
         }
-        if planner.options.is_conservative {
-            return Some(true);
-        }
         // A missing aggregate can make a later join explode, whereas a small one costs little.
         let is_small = profile.get_largest_row_count() <= MAX_SMALL_ROW_COUNT;
         let reduces_rows = 2.0 * profile.count_tuples(&keys).total <= profile.row_count;
+        // The rows of one large table hardly repeat a time together with their other keys.
+        let is_time_series =
+            atoms.len() == 1 && keys.iter().any(|key| key.field.data_type.is_datetime());
+        if planner.options.is_conservative && (is_small || reduces_rows || !is_time_series) {
+            return Some(true);
+        }
         (is_small && (reduces_rows || !planner.has_search_budget())).then_some(true)
     }
 

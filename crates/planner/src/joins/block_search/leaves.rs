@@ -15,6 +15,7 @@ use crate::hypergraph::AtomSet;
 use crate::joins::filter_passes::has_limit;
 use crate::joins::measure::Product;
 use crate::output::explain::JoinTrace;
+use crate::planner::Planner;
 use crate::strategies::key_filter::MAX_MATCHED_SHARE;
 use crate::strategies::outer_join::relocate_rows;
 
@@ -54,7 +55,16 @@ impl BlockSearch<'_> {
                 atom.columns.iter().filter(|(id, _)| needed.contains(id)).cloned().collect_vec();
             match self.build_group_keys(columns, atoms) {
                 keys if keys.is_empty() => plan_witness(planner, plan)?,
-                keys => plan_key_set(planner, plan, &keys)?,
+                keys => {
+                    let mut key_sets = plan_key_set(planner, plan, &keys)?;
+                    let has_residual = atom
+                        .dependency
+                        .as_ref()
+                        .is_some_and(|dependency| dependency.join.residual.is_some());
+                    key_sets
+                        .extend(skip_deduplication(planner, &key_sets[0]).filter(|_| has_residual));
+                    key_sets
+                }
             }
         } else {
             needed.extend(list_product_columns(&self.build_atom_products(atoms)));
@@ -129,4 +139,17 @@ impl BlockSearch<'_> {
         fields.retain(|field| ids.contains(&field.id));
         self.planner.select_fields(input, fields)
     }
+}
+
+/// Returns the rows that `key_set` is computed from, if they are many and hardly repeat a time.
+fn skip_deduplication(planner: &Planner, key_set: &PlanAlternative) -> Option<Rc<PlanAlternative>> {
+    const MIN_ROW_COUNT: f64 = 250_000.0;
+    let (Plan::Aggregate(aggregate), [rows]) = (&key_set.operator, &key_set.inputs[..]) else {
+        return None;
+    };
+    let is_useless = aggregate.group_by.iter().any(|(_, key)| key.get_type().is_datetime())
+        && 2.0 * key_set.profile.row_count > rows.profile.row_count
+        && rows.profile.get_largest_row_count() >= MIN_ROW_COUNT;
+    (is_useless || planner.policy.tries_all_strategies())
+        .then(|| planner.apply_project(rows, aggregate.group_by.clone()))
 }

@@ -3,14 +3,13 @@
 use cutwise_expression::{ColumnId, DatetimeFunction, Expr, Function};
 use cutwise_types::{DataType, Value};
 
-use super::is_time_type;
-
 /// Returns the column of which `expr` is a nondecreasing function that is NULL only for NULL. Both
-/// are times.
-pub(crate) fn find_time_column(expr: &Expr) -> Option<ColumnId> {
+/// are integers, dates or timestamps.
+pub fn find_time_column(expr: &Expr) -> Option<ColumnId> {
     use DatetimeFunction::{DateBin, DateTrunc};
     use Function::{Add, Cast, Datetime, Divide, Multiply, Subtract};
-    if !is_time_type(expr.get_type()) || *expr.get_type() == DataType::Oid {
+    let data_type = expr.get_type();
+    if !(data_type.is_datetime() || data_type.is_integer()) || *data_type == DataType::Oid {
         return None;
     }
     let Some((function, arguments)) = expr.as_call() else { return expr.as_column() };
