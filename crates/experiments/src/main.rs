@@ -13,6 +13,7 @@ mod plot;
 mod query;
 mod rounds;
 mod testbed;
+mod trips;
 mod write_latency;
 
 use anyhow::{Result, bail};
@@ -20,7 +21,7 @@ use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | cuts SEED | writes SEED NODE_COUNT | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | cuts SEED | writes SEED NODE_COUNT | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -49,6 +50,7 @@ async fn main() -> Result<()> {
         ["writes", seed, node_count] => {
             write_latency::measure_write_latency(seed.parse()?, node_count.parse()?).await
         }
+        ["trips", bundle, filter] => trips::measure_trips(bundle.as_ref(), filter).await,
         ["cuts", seed] => cuts::measure_cuts(seed.parse()?).await.map(drop),
         ["availability", seed, node_count, seconds] => {
             availability::measure_availability(seed.parse()?, node_count.parse()?, seconds.parse()?)
