@@ -21,6 +21,8 @@ use tokio_postgres::types::Type;
 
 /// The background work after a load takes up to 25 s, and then builds the indexes.
 const SETTLING_TIME: Duration = Duration::from_secs(45);
+/// The indexes adapt to the writes with their next epoch.
+const WRITE_LEAD_TIME: Duration = Duration::from_secs(15);
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 /// About the 1,000 rows a second of the scenario `steady`.
 const WRITE_INTERVAL: Duration = Duration::from_millis(30);
@@ -101,6 +103,7 @@ fn open_session(cluster: &TestCluster, name: &str) -> Result<Session> {
 /// Prints a table, and on the standard error each query's plan and trace.
 async fn run_queries(cluster: &TestCluster, queries: &[Query]) -> Result<()> {
     let graph = Graph::new(&cluster.genesis.topology);
+    sleep(WRITE_LEAD_TIME).await;
     let mut samples: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for query in queries {
         sleep(QUERY_INTERVAL).await;

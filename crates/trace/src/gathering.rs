@@ -12,7 +12,7 @@ use cutwise_types::NodeId;
 use futures::future::{join, join_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::clock::{ClockSample, estimate_arrival_time, select_samples};
 use crate::path::{Cursor, Visit, build_path};
@@ -24,6 +24,7 @@ use crate::{JobTrace, TraceStore};
 const MIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each call of a chain gives up before its caller does, so that the rest of the trace arrives.
 const TIMEOUT_PER_CALL: Duration = Duration::from_millis(50);
+const REROUTING_TIME: Duration = Duration::from_millis(100);
 /// Bounds the visits of a critical path.
 const MAX_CALL_DEPTH: u16 = 400;
 
@@ -83,6 +84,9 @@ impl TraceStore {
     }
 
     pub(crate) async fn handle_request(self: Arc<Self>, request: Request) -> Bytes {
+        if request.request_flow.is_none() && request.cursor.is_none() {
+            self.budget.try_acquire();
+        }
         match request.cursor {
             Some(cursor) => encode_message(&self.walk_path(request, cursor).await),
             None => encode_message(&self.summarize_subtree(request).await),
@@ -101,7 +105,16 @@ impl TraceStore {
             None => MAX_CALL_DEPTH.saturating_sub(request.depth),
         };
         let timeout = MIN_TIMEOUT + TIMEOUT_PER_CALL * remaining_count.into();
-        let reply = self.mesh.send_request(caller.get_host(request.rank), &request, timeout).await;
+        let (host, start_time) = (caller.get_host(request.rank), Instant::now());
+        let mut reply = self.mesh.send_request(host, &request, timeout).await;
+        if reply.is_err() && start_time.elapsed() < MIN_TIMEOUT {
+            // A link has failed, and another path may exist.
+            sleep(REROUTING_TIME).await;
+            reply = self
+                .mesh
+                .send_request(host, &request, timeout - start_time.elapsed().min(MIN_TIMEOUT))
+                .await;
+        }
         reply.inspect_err(|error| tracing::debug!(%error, "a part of a trace is missing")).ok()
     }
 

@@ -15,9 +15,10 @@ use crate::{QueryTrace, TraceStore};
 
 /// A job before the last attempt is gathered if it took this share of the query's time.
 const MIN_GATHERED_SHARE: f64 = 0.25;
-/// A node gathers a burst of `MAX_BURST_COUNT` traces unasked, and then one in each such interval.
-const GATHERING_INTERVAL: Duration = Duration::from_secs(30);
-const MAX_BURST_COUNT: u32 = 4;
+/// A node starts no gathering unasked once it has taken part in a burst of `MAX_BURST_COUNT`, and
+/// then in one for each such interval. Overload makes the queries of every coordinator slow at once.
+const GATHERING_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_BURST_COUNT: u32 = 8;
 
 /// A node, or with `peer` a link, that failed during an attempt.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,7 +73,7 @@ pub struct StepIndex(usize);
 pub(crate) struct GatheringBudget(Mutex<Option<Instant>>);
 
 impl GatheringBudget {
-    fn try_acquire(&self) -> bool {
+    pub fn try_acquire(&self) -> bool {
         let (mut full_time, now) = (self.0.lock(), Instant::now());
         let next_full_time = full_time.unwrap_or(now).max(now) + GATHERING_INTERVAL;
         let is_available = next_full_time <= now + GATHERING_INTERVAL * MAX_BURST_COUNT;

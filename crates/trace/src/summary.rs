@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::stalls::Stall;
 use crate::store::RankRecord;
 
-/// Shorter spans of an activity are joined, so that a rank reports about this many at most.
-const SPAN_RESOLUTION: Microseconds = 32;
+/// A rank reports at most about this many spans of each activity.
+const MAX_SPAN_COUNT: Microseconds = 32;
 /// The headers of a message: the envelope, the frame, TLS and TCP/IP.
 const MESSAGE_OVERHEAD_BYTES: f64 = 100.0;
 
@@ -89,20 +89,15 @@ pub(crate) fn list_work_spans(work: &Work, end_time: Microseconds) -> Vec<Span> 
     parts.into_iter().filter(|part| part.1 > 0).scan(work.start_time, create_span).collect()
 }
 
-/// Unites the overlapping spans of each activity, and then joins consecutive ones into spans of at
-/// least `min_duration`, which keep their total.
-fn coarsen_spans(mut spans: Vec<Span>, min_duration: Microseconds) -> Vec<Span> {
+/// Unites the spans of each activity that overlap or start within `resolution` of each other. The
+/// covered time stays the same.
+fn coarsen_spans(mut spans: Vec<Span>, resolution: Microseconds) -> Vec<Span> {
     spans.sort_by_key(|span| (span.activity, span.start_time));
     let (mut joined, mut covered_time) = (Vec::<Span>::new(), Microseconds::MIN);
     for span in spans {
         match joined.last_mut().filter(|last| last.activity == span.activity) {
-            Some(last) if span.start_time <= covered_time || last.duration < min_duration => {
-                let added = (span.get_end_time() - span.start_time.max(covered_time)).max(0);
-                // The longer part keeps its position.
-                if added > last.duration && span.start_time > covered_time {
-                    last.start_time = span.start_time - last.duration;
-                }
-                last.duration += added;
+            Some(last) if span.start_time <= covered_time.max(last.start_time + resolution) => {
+                last.duration += (span.get_end_time() - span.start_time.max(covered_time)).max(0);
                 covered_time = covered_time.max(span.get_end_time());
             }
             _ => {
@@ -186,7 +181,7 @@ impl RankSummary {
             row_count: log.pinned_row_count,
             sent_bytes: link_bytes.clone().map(|(_, byte_count)| byte_count).sum(),
             busiest_link: link_bytes.map(|&(neighbour, bytes)| (bytes, neighbour)).max(),
-            spans: coarsen_spans(spans, duration / SPAN_RESOLUTION),
+            spans: coarsen_spans(spans, duration / MAX_SPAN_COUNT),
             stalls,
         }
     }
@@ -332,9 +327,12 @@ mod tests {
     }
 
     #[test]
-    fn coarsening_keeps_the_covered_time_and_the_position_of_a_long_span() {
+    fn coarsening_keeps_the_covered_time_and_moves_no_span_far() {
         let spans = [(0, 1), (10, 2), (500, 100), (550, 100), (560, 10), (900, 3), (950, 1)];
         let spans = spans.map(|(start_time, duration)| create_span(start_time, duration));
-        assert_eq!(coarsen_spans(spans.into(), 20), [create_span(497, 153), create_span(900, 4)]);
+        assert_eq!(
+            coarsen_spans(spans.into(), 20),
+            [create_span(0, 3), create_span(500, 150), create_span(900, 3), create_span(950, 1)]
+        );
     }
 }

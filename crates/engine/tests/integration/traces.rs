@@ -193,6 +193,36 @@ async fn a_query_that_timed_out_names_the_stalled_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn gathering_survives_a_failed_link_and_counts_a_failed_node() {
+    let (cluster, mut session) = start_cluster().await;
+    let count_nodes = "SELECT node_count, missing_node_count FROM cutwise.trace_summary()";
+    session.run_sql(SUM).await.unwrap();
+    let reset_link = async {
+        sleep(Duration::from_millis(8)).await;
+        cluster.network.reset_link(NodeId(1), NodeId(2));
+    };
+    assert_eq!(tokio::join!(biased; fetch_row(&mut session, count_nodes), reset_link).0, "6|0");
+
+    sleep(Duration::from_secs(5)).await;
+    session.run_sql(SUM).await.unwrap();
+    cluster.crash_node(NodeId(3));
+    assert_eq!(fetch_row(&mut session, count_nodes).await, "5|1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_failed_queries_of_all_coordinators_share_one_budget() {
+    let (cluster, _) = start_cluster().await;
+    for node in (0..30).map(|index| NodeId(index % 6)) {
+        cluster.run_sql(node, "SELECT 1 / (min(value) - 7) FROM readings").await.unwrap_err();
+        sleep(Duration::from_millis(100)).await;
+    }
+    let records =
+        (0..6).flat_map(|node| cluster.get_node(NodeId(node)).unwrap().executor.list_queries());
+    let trace_count = records.filter_map(|record| record.recorder?.get_trace()).count();
+    assert!((8..=12).contains(&trace_count), "{trace_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_role_sees_only_the_traces_of_plans_that_it_may_see() {
     let (cluster, mut session) = start_cluster().await;
     let setup = "CREATE ROLE analyst PASSWORD 'example'; CREATE ROLE viewer PASSWORD 'example';
