@@ -260,6 +260,10 @@ fn compile_forest<W: Weight>(context: &RankContext, model: Model<W>) -> Result<F
         is_eliminable: test_codes(&model.variables.list, |code| !context.is_shared(code)),
         kind: StageKind::Intermediate,
         is_conservative: context.attempt.is_conservative,
+        queried_variables: context
+            .iterate_names()
+            .filter_map(|name| model.variables.find_index(name))
+            .collect(),
     };
     Forest::compile(model, &options, &context.input.cache.memory)
 }

@@ -21,6 +21,14 @@ impl<W> StageInput<W> {
     pub fn from_unchanged(residual: Arc<Model<W>>) -> Self {
         Self { residual, changed_factors: Vec::new(), requested_factors: Vec::new() }
     }
+
+    /// Yields the variables of the changed and the requested factors.
+    pub fn iterate_affected_names(&self) -> impl Iterator<Item = &str> {
+        let factors =
+            self.changed_factors.iter().map(|(factor, _)| factor).chain(&self.requested_factors);
+        let axes = factors.flat_map(|&factor| &self.residual.factors[factor as usize].axes);
+        axes.map(|axis| &*self.residual.variables.get_variable(axis.variable).name)
+    }
 }
 
 /// The forest after its upward pass.

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 
 use cutwise_types::{Error, Result, SqlState};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
 use crate::model::{Model, Variables};
@@ -54,6 +54,7 @@ pub struct Cluster {
     /// The fewest bytes that can stand for this cluster: its message, or its inputs.
     min_wire_bytes: f64,
     is_smaller_than_inputs: bool,
+    multiplication_count: f64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,6 +71,9 @@ pub struct PlanOptions {
     pub kind: StageKind,
     /// Whether a stage that is not final makes only safe eliminations.
     pub is_conservative: bool,
+    /// The variables of the query that compiles the stage. It then passes from them to the root again, so
+    /// a sweep should end there. They are ignored if there is a residual, which must not depend on them.
+    pub queried_variables: Vec<u32>,
 }
 
 pub fn create_width_error(amount: f64, resource: &str, limit: f64) -> Error {
@@ -102,7 +106,7 @@ pub fn plan_clusters<W: Weight>(model: &Model<W>, options: &PlanOptions) -> Resu
                 break;
             }
             let candidate = Planner::plan_with(model, options, heuristic);
-            if candidate.compute_cost() < best.compute_cost() {
+            if candidate.compute_cost(options) < best.compute_cost(options) {
                 best = candidate;
             }
         }
@@ -251,7 +255,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn add_cluster(&mut self, cluster: Cluster) -> u32 {
+    fn add_cluster(&mut self, mut cluster: Cluster) -> u32 {
         let index = self.clusters.len() as u32;
         let mut term_count =
             self.count_cells(&cluster.scope) * self.count_cells(cluster.eliminated.as_slice());
@@ -262,8 +266,9 @@ impl<'a> Planner<'a> {
         let is_packed = self.can_pack
             && term_count >= MIN_PACKED_TERM_COUNT as f64
             && cluster.inputs.iter().all(|&input| self.get_cluster(input).density == 1.0);
-        self.multiplication_count += term_count.max(1.0) * cluster.inputs.len() as f64
+        cluster.multiplication_count = term_count.max(1.0) * cluster.inputs.len() as f64
             / if is_packed { PACKED_SPEEDUP } else { 1.0 };
+        self.multiplication_count += cluster.multiplication_count;
         cluster.scope.iter().for_each(|&variable| self.buckets[variable as usize].push(index));
         self.clusters.push(cluster);
         index
@@ -385,9 +390,27 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Orders plans by feasibility, then by the size of the residual, then by work.
-    fn compute_cost(&self) -> (bool, f64, f64) {
-        (self.check_limits().is_err(), self.count_residual_bytes(), self.multiplication_count)
+    /// Orders plans by feasibility, then by the size of the residual, then by the work of the first query.
+    fn compute_cost(&self, options: &PlanOptions) -> (bool, f64, f64) {
+        let (mut multiplication_count, mut is_visited) =
+            (self.multiplication_count, vec![false; self.clusters.len()]);
+        if !options.is_eliminable.contains(&false) {
+            let queried_variables = HashSet::from_iter(options.queried_variables.iter().copied());
+            for (index, cluster) in self.clusters.iter().enumerate() {
+                if is_visited[index]
+                    || cluster
+                        .eliminated
+                        .is_some_and(|variable| queried_variables.contains(&variable))
+                {
+                    multiplication_count += cluster.multiplication_count;
+                    cluster
+                        .parent
+                        .into_iter()
+                        .for_each(|parent| is_visited[parent as usize] = true);
+                }
+            }
+        }
+        (self.check_limits().is_err(), self.count_residual_bytes(), multiplication_count)
     }
 
     fn count_residual_bytes(&self) -> f64 {

@@ -159,10 +159,17 @@ impl RankContext {
         let have_holders_met = |variable: &Variable| {
             successors(variable.meeting_rank, |&rank| tree.get_parent(rank)).contains(&self.rank)
         };
+        let queried_names = inputs
+            .iter()
+            .flat_map(StageInput::iterate_affected_names)
+            .chain(self.iterate_names().map(String::as_str));
         let options = PlanOptions {
             is_eliminable: model.variables.list.iter().map(have_holders_met).collect(),
             kind: if tree.root == self.rank { StageKind::Final } else { StageKind::Intermediate },
             is_conservative: self.attempt.is_conservative,
+            queried_variables: queried_names
+                .filter_map(|name| model.variables.find_index(name))
+                .collect(),
         };
         let forest = Arc::new(Forest::compile(model, &options, &self.input.cache.memory)?);
         let entry_count =

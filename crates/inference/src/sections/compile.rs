@@ -100,6 +100,7 @@ impl SectionCompiler<'_> {
             is_eliminable: self.find_eliminable(&model.variables.list),
             kind: StageKind::Section,
             is_conservative: self.attempt.is_conservative,
+            queried_variables: Vec::new(),
         };
         Forest::compile(model, &options, self.memory)
     }
