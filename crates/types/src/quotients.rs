@@ -6,7 +6,7 @@
 //! [`Numeric::divide`]: crate::Numeric::divide
 
 use crate::SmallNumeric;
-use crate::simd::run_vectorized;
+use crate::simd::{map_pairs, run_vectorized};
 
 /// The bits of one part of a wide integer. A 64-bit word can sum half a million such parts.
 pub const LIMB_BIT_COUNT: i32 = 44;
@@ -19,6 +19,8 @@ const MAX_SCALED_DIVIDEND: f64 = (1u128 << 110) as f64;
 const MAX_QUOTIENT: f64 = (1u128 << 88) as f64;
 /// 10^35 exceeds `MAX_SCALED_DIVIDEND`.
 const MAX_EXPONENT: i64 = 35;
+/// A quotient of such operands has a scale of at most 56.
+const MAX_OPERAND_SCALE: i64 = 24;
 
 /// The mantissa of a row is `high * 2^LIMB_BIT_COUNT + low`. Both are under 2^45 in magnitude.
 pub struct Quotients {
@@ -28,6 +30,15 @@ pub struct Quotients {
 }
 
 impl Quotients {
+    /// Returns each value with a relative error under 2^-49.
+    pub fn approximate_values(&self) -> Vec<f64> {
+        let mantissas =
+            map_pairs(&self.high, &self.low, |high, low| high as f64 * LIMB_UNIT + low as f64);
+        map_pairs(&mantissas, &self.scales, |mantissa, scale| {
+            mantissa / compute_power(scale.into()).1
+        })
+    }
+
     #[inline]
     pub fn get_value(&self, row: usize) -> SmallNumeric {
         let mantissa = (i128::from(self.high[row]) << LIMB_BIT_COUNT) + i128::from(self.low[row]);
@@ -42,7 +53,7 @@ pub fn divide_decimals(
     (divisors, divisor_scale): (&[i64], u16),
 ) -> Option<Quotients> {
     let min_scale = i64::from(dividend_scale.max(divisor_scale));
-    if min_scale > MAX_EXPONENT {
+    if min_scale > MAX_OPERAND_SCALE {
         return None;
     }
     let count = dividends.len();
@@ -102,7 +113,7 @@ pub fn divide_decimals(
     is_valid.then_some(quotients)
 }
 
-/// Returns `10^exponent` modulo 2^64, and rounded. A table would prevent vectorization.
+/// Returns `10^exponent`, for an exponent under 64, modulo 2^64 and rounded. A table would prevent vectorization.
 #[inline(always)]
 fn compute_power(exponent: i64) -> (i64, f64) {
     let select = |bit: i64, factor: i64, float_factor: f64| match exponent & bit {
@@ -184,6 +195,12 @@ mod tests {
                 "{dividend} / {divisor}"
             );
             assert!(quotients.high[0].abs().max(quotients.low[0].abs()) < 1 << 45);
+            let (approximate, exact) =
+                (quotients.approximate_values()[0], Numeric::from(quotients.get_value(0)).to_f64());
+            assert!(
+                (approximate - exact).abs() <= exact.abs() * 2f64.powi(-49),
+                "{dividend} / {divisor}"
+            );
             result_count += 1;
         }
         assert!(result_count > 70_000, "{result_count}");

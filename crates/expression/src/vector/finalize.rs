@@ -1,11 +1,11 @@
 //! Kernels that turn the exact counts and sums of many groups into results.
 
-use cutwise_types::{Column, ColumnData, DataType, ExactFloat, Value};
+use cutwise_types::{Column, ColumnData, DataType, ExactFloat, Value, divide_decimals};
 
 use super::approximation::Approximation;
 use super::datum::Datum;
 use super::find_null_rows;
-use super::numeric::divide_mantissas;
+use super::quotient::QuotientColumn;
 use crate::Finalizer;
 use crate::scalar::Call;
 
@@ -17,7 +17,8 @@ pub fn compute_averages(
     let counts = get_counts(counts)?;
     match (&sums.as_column()?.data, result_type) {
         (ColumnData::Decimal { scale, mantissas }, DataType::Numeric(_)) => {
-            divide_mantissas((mantissas, *scale), (counts, 0))
+            let values = divide_decimals((mantissas, *scale), (counts, 0))?;
+            Some(QuotientColumn { values, nulls: None }.into_column().data)
         }
         (sums, DataType::Double) => {
             divide_exact_floats(sums, |row| u64::try_from(counts[row]).ok())

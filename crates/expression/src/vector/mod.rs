@@ -14,6 +14,7 @@ mod datum;
 mod finalize;
 mod interval;
 mod numeric;
+mod quotient;
 mod text;
 
 use std::cmp::Ordering;
@@ -42,7 +43,9 @@ pub fn evaluate_call(
     }
     if !inputs.iter().all(|input| matches!(input, Intermediate::Datum(Datum::Scalar(_)))) {
         let _scope = MemoryScope::open();
-        if let Some(result) = text::run_text_kernel(call, &inputs, row_count) {
+        if let Some(result) = quotient::run_quotient_kernel(call, &inputs, row_count)
+            .or_else(|| text::run_text_kernel(call, &inputs, row_count))
+        {
             return Ok(result);
         }
         cutwise_runtime::check_cancellation()?;

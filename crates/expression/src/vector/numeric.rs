@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use cutwise_types::{ColumnData, DataType, Rounding, SmallNumeric, Value, divide_decimals};
+use cutwise_types::{ColumnData, DataType, Quotients, Rounding, SmallNumeric, Value};
 
 use super::cast::{cast_data, rescale_mantissas};
 use super::datum::Datum;
@@ -11,16 +11,17 @@ use crate::{Function, MathFunction};
 
 /// Reads the rows of a [`Datum`].
 #[derive(Clone, Copy)]
-enum Reader<'a> {
+pub enum Reader<'a> {
     Constant(SmallNumeric),
     Decimals(&'a [i64], u16),
     Values(&'a [Value]),
+    Quotients(&'a Quotients),
     /// Floats with the number of digits to keep.
     Floats(&'a [f64], i32),
 }
 
 impl<'a> Reader<'a> {
-    fn new(input: &'a Datum) -> Option<Self> {
+    pub fn new(input: &'a Datum) -> Option<Self> {
         match input {
             Datum::Scalar(value) => value.as_numeric()?.to_small().map(Self::Constant),
             Datum::Column(column) => match &column.data {
@@ -32,23 +33,24 @@ impl<'a> Reader<'a> {
     }
 
     #[inline(always)]
-    fn read_row(self, row: usize) -> Option<SmallNumeric> {
+    pub fn read_row(self, row: usize) -> Option<SmallNumeric> {
         match self {
             Self::Constant(value) => Some(value),
             Self::Decimals(mantissas, scale) => Some(SmallNumeric::new(mantissas[row], scale)),
             Self::Values(values) => values[row].as_numeric()?.to_small(),
+            Self::Quotients(quotients) => Some(quotients.get_value(row)),
             Self::Floats(values, digit_count) => SmallNumeric::from_float(values[row], digit_count),
         }
     }
 
     /// Returns the mantissas and their scale, if they have one.
-    fn list_mantissas(self, row_count: usize) -> Option<(Cow<'a, [i64]>, u16)> {
+    pub fn list_mantissas(self, row_count: usize) -> Option<(Cow<'a, [i64]>, u16)> {
         match self {
             Self::Constant(value) => {
                 Some((vec![value.mantissa.try_into().ok()?; row_count].into(), value.scale))
             }
             Self::Decimals(mantissas, scale) => Some((mantissas.into(), scale)),
-            Self::Values(_) | Self::Floats(..) => None,
+            Self::Values(_) | Self::Quotients(_) | Self::Floats(..) => None,
         }
     }
 
@@ -65,7 +67,7 @@ impl<'a> Reader<'a> {
 
 /// Returns `Decimal` data if the results allow it.
 #[inline(always)]
-fn collect_rows(
+pub fn collect_rows(
     row_count: usize,
     compute: impl Fn(usize) -> Option<SmallNumeric>,
 ) -> Option<ColumnData> {
@@ -93,12 +95,6 @@ fn collect_rows(
     })
 }
 
-/// See [`divide_decimals`].
-pub fn divide_mantissas(dividends: (&[i64], u16), divisors: (&[i64], u16)) -> Option<ColumnData> {
-    let quotients = divide_decimals(dividends, divisors)?;
-    collect_rows(quotients.scales.len(), |row| Some(quotients.get_value(row)))
-}
-
 /// `function` is an arithmetic operator or a comparison.
 pub fn combine_numerics(
     function: Function,
@@ -106,7 +102,15 @@ pub fn combine_numerics(
     right: &Datum,
     row_count: usize,
 ) -> Option<ColumnData> {
-    let (left, right) = (Reader::new(left)?, Reader::new(right)?);
+    combine_rows(function, Reader::new(left)?, Reader::new(right)?, row_count)
+}
+
+pub fn combine_rows(
+    function: Function,
+    left: Reader<'_>,
+    right: Reader<'_>,
+    row_count: usize,
+) -> Option<ColumnData> {
     macro_rules! combine {
         ($method:ident) => {
             collect_rows(row_count, |row| left.read_row(row)?.$method(right.read_row(row)?))
@@ -116,12 +120,7 @@ pub fn combine_numerics(
         Function::Add => combine!(checked_add),
         Function::Subtract => combine!(checked_sub),
         Function::Multiply => combine!(checked_mul),
-        Function::Divide => {
-            let operands = left.list_mantissas(row_count).zip(right.list_mantissas(row_count));
-            operands
-                .and_then(|(left, right)| divide_mantissas((&left.0, left.1), (&right.0, right.1)))
-                .or_else(|| combine!(checked_div))
-        }
+        Function::Divide => combine!(checked_div),
         Function::Modulo => None,
         _ => {
             let orderings =

@@ -5,6 +5,7 @@ use cutwise_types::{
 };
 
 use super::datum::{Datum, merge_nulls};
+use super::quotient::QuotientColumn;
 use crate::resources::{record_work, reserve_bytes};
 use crate::scalar::Call;
 use crate::scalar::datetime_format::DatetimeFormatter;
@@ -20,6 +21,7 @@ const MAX_INPUT_BYTES: usize = 16 << 20;
 pub enum Intermediate {
     Datum(Datum),
     Texts(TextBuffer),
+    Quotients(QuotientColumn),
 }
 
 impl Intermediate {
@@ -27,6 +29,7 @@ impl Intermediate {
         match self {
             Self::Datum(datum) => datum,
             Self::Texts(texts) => texts.into_column().into(),
+            Self::Quotients(quotients) => quotients.into_column().into(),
         }
     }
 
@@ -35,6 +38,7 @@ impl Intermediate {
         match self {
             Self::Datum(datum) => datum.estimate_bytes(),
             Self::Texts(texts) => 2 * texts.text.len() + 48 * texts.iter().len(),
+            Self::Quotients(quotients) => 2 * size_of::<Value>() * quotients.values.scales.len(),
         }
     }
 
@@ -42,14 +46,15 @@ impl Intermediate {
         if let Self::Datum(datum) = self { Some(datum) } else { None }
     }
 
-    fn as_scalar(&self) -> Option<&Value> {
+    pub(super) fn as_scalar(&self) -> Option<&Value> {
         self.as_datum()?.as_scalar()
     }
 
-    fn get_nulls(&self) -> Option<&[bool]> {
+    pub(super) fn get_nulls(&self) -> Option<&[bool]> {
         match self {
             Self::Datum(datum) => datum.as_column()?.nulls.as_deref(),
             Self::Texts(texts) => texts.nulls.as_deref(),
+            Self::Quotients(quotients) => quotients.nulls.as_deref(),
         }
     }
 
@@ -57,6 +62,7 @@ impl Intermediate {
     fn list_texts(&self, row_count: usize) -> Option<Vec<&str>> {
         let texts: Vec<&str> = match self {
             Self::Texts(texts) => texts.iter().collect(),
+            Self::Quotients(_) => return None,
             Self::Datum(Datum::Scalar(value)) => vec![value.as_text()?; row_count],
             Self::Datum(Datum::Column(column)) => {
                 let ColumnData::Text { dictionary, codes } = &column.data else { return None };

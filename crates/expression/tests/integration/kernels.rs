@@ -181,3 +181,40 @@ fn long_batches_with_repeated_values_have_the_results_of_single_rows() {
     }
     assert!(batch_count > 10_000, "{batch_count}");
 }
+
+/// Small operands give many ties and equal quotients, and large ones nearly equal quotients.
+#[test]
+fn calls_on_quotients_match_their_rows() {
+    let mut rng = ChaCha8Rng::seed_from_u64(5);
+    let call = |name, arguments: &[&Expr]| {
+        Resolver::default()
+            .resolve_call(name, arguments.iter().copied().cloned().collect())
+            .unwrap()
+    };
+    let [first, second, third] =
+        [0, 1, 2].map(|id| Expr::column(ColumnId(id), DataType::Numeric(None)));
+    let (quotient, other_quotient) = (call("/", &[&first, &second]), call("/", &[&third, &second]));
+    let digit_count = Expr::literal(Value::Integer(2), DataType::Integer);
+    let exprs = [
+        call("<=", &[&quotient, &third]),
+        call(">", &[&third, &quotient]),
+        call("=", &[&quotient, &other_quotient]),
+        call("round", &[&quotient]),
+        call("round", &[&quotient, &digit_count]),
+        call("*", &[&quotient, &third]),
+        call("/", &[&quotient, &second]),
+        quotient.clone().cast_to(DataType::Text),
+    ];
+    for base in [0, 0, 1 << 30, 1 << 47] {
+        let scales = [(); 3].map(|()| rng.random_range(0..3));
+        let rows = (0..300).map(|_| {
+            let draw_value = |index: usize| match rng.random_range(-12i64..=12) {
+                0 => Value::Null,
+                offset => Value::Numeric(Numeric::new(base + offset, scales[index])),
+            };
+            (0..3).map(draw_value).collect_vec()
+        });
+        let rows = rows.collect_vec();
+        exprs.iter().for_each(|expr| check_rows(expr, &rows, 3));
+    }
+}

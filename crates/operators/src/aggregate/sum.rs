@@ -212,6 +212,19 @@ impl SumAccumulator {
         let is_float = *data_type == DataType::ExactFloat;
         let min_exponent = self.limbs.iter().map(|limb| limb.exponent).min().filter(|_| is_float);
         let min_exponent = min_exponent.unwrap_or(0);
+        if is_float
+            && self.remainders.is_empty()
+            && let Some(mantissas) = join_short_limbs(&self.limbs, min_exponent, table, group_count)
+        {
+            let values = mantissas.into_iter().zip(&levels).map(|(mantissa, level)| match level {
+                0 => Value::Null,
+                _ => Value::ExactFloat(ExactFloat::from_small(mantissa, min_exponent)),
+            });
+            return Ok(Column::new(
+                ColumnData::Generic(values.collect()),
+                Some(map_slice(&levels, |level| level == 0)),
+            ));
+        }
         self.limbs.sort_by_key(|limb| limb.scale);
         let list_totals = |group: usize, limbs: &[Limb], totals: &mut Vec<(i128, u32)>| {
             totals.clear();
@@ -225,10 +238,7 @@ impl SumAccumulator {
                 None => ExactSum::Empty,
                 Some(_) if is_float => {
                     list_totals(group, &self.limbs, totals);
-                    ExactSum::Float(match join_small_totals(totals) {
-                        Some(mantissa) => ExactFloat::from_small(mantissa, min_exponent),
-                        None => ExactFloat::new(join_totals(totals), min_exponent),
-                    })
+                    ExactSum::Float(ExactFloat::new(join_totals(totals), min_exponent))
                 }
                 Some(scale) => {
                     let parts = self.limbs.chunk_by(|left, right| left.scale == right.scale);
@@ -299,18 +309,16 @@ impl SumAccumulator {
         limbs: &[(i32, Vec<i64>)],
         levels: &[u16],
     ) -> bool {
-        let (mut distinct_levels, mut last_level) = (Vec::new(), 0);
-        loop {
-            let select_next =
-                move |next: u16, level| next.min(if level > last_level { level } else { u16::MAX });
-            last_level = fold_slice(levels, u16::MAX, select_next);
-            if last_level == u16::MAX {
-                break;
-            }
-            if !self.accepts_scale(last_level - 1) || distinct_levels.len() == MAX_WORD_COUNT / 2 {
-                return false;
-            }
-            distinct_levels.push(last_level);
+        const LAST_BIT: u16 = u64::BITS as u16 - 1;
+        let level_bits = fold_slice(levels, 0, |bits, level| bits | 1u64 << level.min(LAST_BIT));
+        let distinct_levels =
+            Vec::from_iter((1..=LAST_BIT).filter(|level| level_bits >> level & 1 == 1));
+        if distinct_levels.len() > MAX_WORD_COUNT / 2
+            || distinct_levels
+                .iter()
+                .any(|&level| level == LAST_BIT || !self.accepts_scale(level - 1))
+        {
+            return false;
         }
         let Some(&max_level) = distinct_levels.last() else { return true };
         self.scales.mark_levels(adder, max_level, levels.iter().copied());
@@ -429,18 +437,28 @@ fn bound_magnitudes(values: &[i64]) -> u64 {
     fold_slice(values, 0, |union, value| union | value.unsigned_abs())
 }
 
-/// Returns the sum of each total shifted left by its bit count.
-fn join_totals(totals: &[(i128, u32)]) -> IBig {
-    match join_small_totals(totals) {
-        Some(sum) => sum.into(),
-        None => totals.iter().map(|&(total, shift)| IBig::from(total) << shift as usize).sum(),
+/// Returns each group's sum as a multiple of `2^min_exponent`, or `None` if one may exceed 128 bits.
+fn join_short_limbs(
+    limbs: &[Limb],
+    min_exponent: i32,
+    table: &WordTable,
+    group_count: usize,
+) -> Option<Vec<i128>> {
+    // With this many bits, the totals of all limbs add up without overflow.
+    const MAX_BIT_COUNT: u32 = 120;
+    let mut sums = vec![0; group_count];
+    for limb in limbs {
+        let (totals, shift) =
+            (table.list_totals(limb.word)?, (limb.exponent - min_exponent) as u32);
+        if shift + u64::BITS - bound_magnitudes(&totals).leading_zeros() > MAX_BIT_COUNT {
+            return None;
+        }
+        sums.iter_mut().zip(totals).for_each(|(sum, total)| *sum += i128::from(total) << shift);
     }
+    Some(sums)
 }
 
-/// As [`join_totals`], but returns `None` on overflow.
-#[inline]
-fn join_small_totals(totals: &[(i128, u32)]) -> Option<i128> {
-    totals.iter().filter(|(total, _)| *total != 0).try_fold(0, |sum: i128, &(total, shift)| {
-        sum.checked_add(total.checked_shl(shift).filter(|shifted| shifted >> shift == total)?)
-    })
+/// Returns the sum of each total shifted left by its bit count.
+fn join_totals(totals: &[(i128, u32)]) -> IBig {
+    totals.iter().map(|&(total, shift)| IBig::from(total) << shift as usize).sum()
 }

@@ -2,7 +2,7 @@
 //!
 //! Both keys are translated once for each distinct dictionary, so a row costs two or three array
 //! accesses whatever their types. The ordinary accumulators evaluate the calls, so every semiring is
-//! covered. journal/message-pass.md has the measurements.
+//! covered. If the groups have no such key, only the join uses the codes. journal/message-pass.md has the measurements.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use cutwise_algebra::{Aggregate, JoinKind, Plan};
 use cutwise_encoding::IntegerMapping;
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_segment::{DistinctSketch, Part};
+use cutwise_segment::{DistinctSketch, Part, Segment};
 use cutwise_types::simd::{find_min_max, map_slice};
 use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
@@ -40,8 +40,10 @@ pub(crate) struct MessagePass<'a> {
     pipeline: ScanPipeline<'a>,
     message: &'a Plan,
     message_keys: Vec<&'a Expr>,
-    /// The join key and the group key.
-    keys: [StoredKey; 2],
+    join_key: StoredKey,
+    /// `None` if an ordinary aggregate groups the joined rows.
+    group_key: Option<StoredKey>,
+    /// Of the join key and the group key.
     key_counts: [usize; 2],
     context: &'a LocalContext,
 }
@@ -51,7 +53,6 @@ impl<'a> MessagePass<'a> {
     pub fn from_aggregate(aggregate: &'a Aggregate, context: &'a LocalContext) -> Option<Self> {
         let Plan::Join(join) = &aggregate.input else { return None };
         let side_count = match join.kind {
-            _ if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) => 0,
             _ if join.keys.iter().any(|key| key.nulls_equal) => 0,
             JoinKind::Inner if join.residual.is_none() => 2,
             JoinKind::Semi if join.residual.is_none() => 1,
@@ -64,19 +65,27 @@ impl<'a> MessagePass<'a> {
         (0..side_count).find_map(|side| {
             let ((scan, scan_keys), (message, message_keys)) = (sides[side], sides[1 - side]);
             let pipeline = ScanPipeline::from_plan(scan, context)?;
-            let (group_key, group_count) =
-                describe_key(&pipeline, &list_group_keys(aggregate), context)?;
             let (join_key, key_count) = describe_key(&pipeline, scan_keys, context)?;
-            let is_suitable = (max_key_count / MIN_TABLE_FRACTION..max_key_count)
-                .contains(&key_count.max(group_count))
-                && bound_row_count(message, context)? < max_key_count;
+            let is_mergeable = aggregate.calls.iter().all(|(_, call)| call.is_mergeable());
+            let group = describe_key(&pipeline, &list_group_keys(aggregate), context).filter(
+                |(_, count)| {
+                    is_mergeable
+                        && (max_key_count / MIN_TABLE_FRACTION..max_key_count)
+                            .contains(&key_count.max(*count))
+                },
+            );
+            let parts = pipeline.get_parts(context).ok()?;
+            let is_suitable = (group.is_some() || has_sparse_codes(&join_key, key_count, parts))
+                && key_count.max(bound_row_count(message, context)?) < max_key_count;
+            let (group_key, group_count) = group.unzip();
             is_suitable.then(|| Self {
                 aggregate,
                 pipeline,
                 message,
                 message_keys: message_keys.clone(),
-                keys: [join_key, group_key],
-                key_counts: [key_count, group_count],
+                join_key,
+                group_key,
+                key_counts: [key_count, group_count.unwrap_or(0)],
                 context,
             })
         })
@@ -99,8 +108,9 @@ impl<'a> MessagePass<'a> {
         }
         let message = execute_local(self.message, context)?;
         let message_columns = message.get_column_ids();
-        let calls = Aggregation::from(self.aggregate).calls;
-        let input_ids = list_columns(calls.iter().flat_map(|call| call.list_expressions()));
+        let mut aggregation = Aggregation::from(self.aggregate);
+        aggregation.keys.retain(|_| self.group_key.is_none());
+        let input_ids = list_columns(aggregation.list_expressions());
         let outputs = self.pipeline.outputs.iter().filter(|(id, _)| input_ids.contains(id));
         let weight_indexes = Vec::from_iter(
             (0..message_columns.len()).filter(|&index| input_ids.contains(&message_columns[index])),
@@ -110,49 +120,75 @@ impl<'a> MessagePass<'a> {
         let columns = Vec::from_iter(outputs.clone().map(|(id, _)| *id).chain(weight_ids));
         let outputs = outputs.map(|(_, expr)| expr);
 
-        let [join_key, group_key] = self.keys.clone();
         let (narrow_weight, offsets) = NarrowWeight::encode(&weights).unzip();
         let row_outputs = offsets.unwrap_or_else(|| (0..message.row_count() as u32).collect());
         let message_keys =
             evaluate_all(self.message_keys.iter().copied(), &message_columns, &message.batch)?;
         let Some(join_encoder) = (MAX_SELECTIVITY_RATIO * message.row_count() >= key_count)
-            .then(|| KeyEncoder::for_message(join_key, &message_keys, row_outputs))
+            .then(|| KeyEncoder::for_message(self.join_key.clone(), &message_keys, row_outputs))
             .flatten()
         else {
             drop(reservation);
             return self.run_hash_join(&message, sink).map(Some);
         };
-        let group_encoder = KeyEncoder::for_groups(group_key);
+        let group_encoder = self.group_key.clone().map(KeyEncoder::for_groups);
         let mut scanned_columns = join_encoder.list_scanned_columns(0);
         let first_group_column = scanned_columns.len();
-        scanned_columns.extend(group_encoder.list_scanned_columns(1));
+        scanned_columns
+            .extend(group_encoder.iter().flat_map(|encoder| encoder.list_scanned_columns(1)));
         scanned_columns.extend(list_columns(outputs.clone()));
-        let encoders = [join_encoder, group_encoder].map(RefCell::new);
-        let mut scan_state = ScanState::new(&encoders);
-        let mut states = GroupStates::new(&calls, true, context);
-        let mut groups = GroupSet::default();
+        let encoders =
+            Vec::from_iter([join_encoder].into_iter().chain(group_encoder).map(RefCell::new));
         let conjuncts = &Vec::from_iter(&self.pipeline.conjuncts);
         let scan = PartScan { conjuncts, filters: &[], columns: &scanned_columns, context };
+        // `consume` gets the scanned columns from the group key on, and the aggregate's inputs.
+        let join_rows =
+            |parts: Vec<&Part>, consume: &mut dyn FnMut(&Batch, Batch) -> Result<Flow>| {
+                scan.stream_with_state(parts, &mut ScanState::new(&encoders), &mut |mut chunk| {
+                    let mut message_rows = encoders[0].borrow_mut().list_ids(&chunk.columns);
+                    chunk.columns.drain(..first_group_column);
+                    if contains_absent(&message_rows) {
+                        let rows = find_set_indexes(&map_slice(&message_rows, |row| row != ABSENT));
+                        (chunk, message_rows) =
+                            (chunk.take(&rows), take_indexes(&message_rows, &rows));
+                    }
+                    let mut inputs = evaluate_all(
+                        outputs.clone(),
+                        &scanned_columns[first_group_column..],
+                        &chunk,
+                    )?;
+                    match &narrow_weight {
+                        Some(weight) => inputs.columns.push(weight.decode(&message_rows)),
+                        None => inputs.columns.extend(weights.take(&message_rows).columns),
+                    }
+                    consume(&chunk, inputs)
+                })
+            };
+        let Some(group_encoder) = encoders.get(1) else {
+            let produce_rows = |sink: &mut Sink<'_>| {
+                join_rows(parts.iter().collect(), &mut |_, inputs| emit_batch(inputs, sink))
+            };
+            return aggregate_rows(
+                &aggregation,
+                self.aggregate.is_optional,
+                &columns,
+                produce_rows,
+                context,
+                sink,
+            )
+            .map(Some);
+        };
+
+        let mut states = GroupStates::new(&aggregation.calls, true, context);
+        let mut groups = GroupSet::default();
         // The last full segment of a load has the keys of all earlier ones. If it comes first, its
         // codes are the group ids, and need no translation.
         let mut parts = Vec::from_iter(parts.iter().rev());
         parts.sort_by_key(|part| Reverse(part.row_count()));
-        let _ = scan.stream_with_state(parts, &mut scan_state, &mut |mut chunk| {
-            let mut message_rows = encoders[0].borrow_mut().list_ids(&chunk.columns);
-            chunk.columns.drain(..first_group_column);
-            if contains_absent(&message_rows) {
-                let rows = find_set_indexes(&map_slice(&message_rows, |row| row != ABSENT));
-                (chunk, message_rows) = (chunk.take(&rows), take_indexes(&message_rows, &rows));
-            }
-            let group_ids = encoders[1].borrow_mut().list_ids(&chunk.columns);
-            let group_count = encoders[1].borrow().count_ids();
+        let _ = join_rows(parts, &mut |chunk, inputs| {
+            let group_ids = group_encoder.borrow_mut().list_ids(&chunk.columns);
+            let group_count = group_encoder.borrow().count_ids();
             groups.insert_ids(&group_ids, group_count);
-            let mut inputs =
-                evaluate_all(outputs.clone(), &scanned_columns[first_group_column..], &chunk)?;
-            match &narrow_weight {
-                Some(weight) => inputs.columns.push(weight.decode(&message_rows)),
-                None => inputs.columns.extend(weights.take(&message_rows).columns),
-            }
             states.add_chunk(&group_ids, group_count, &columns, &inputs)?;
             let state_bytes = state_bytes.max(states.estimate_bytes());
             context
@@ -160,7 +196,7 @@ impl<'a> MessagePass<'a> {
                 .map(Flow::Continue)
         })?;
 
-        let (keys, ids) = (encoders[1].borrow(), find_set_indexes(&groups.is_present));
+        let (keys, ids) = (group_encoder.borrow(), find_set_indexes(&groups.is_present));
         let mut output = keys.build_keys(&ids);
         output.extend(
             states.finish(keys.count_ids())?.iter().map(|column| Arc::new(column.take(&ids))),
@@ -232,6 +268,14 @@ impl GroupSet {
             self.first_absent_id += later_flags.take_while(|&&flag| flag).count();
         }
     }
+}
+
+/// Whether `key` has a dictionary of integers in many rows, which a hash join would expand and hash.
+fn has_sparse_codes(key: &StoredKey, key_count: usize, parts: &[Part]) -> bool {
+    let StoredKey::Single(column) = key else { return false };
+    let segments = parts.iter().filter_map(get_segment);
+    let segments = segments.filter(|segment| segment.has_integer_dictionary(column.0 as usize));
+    segments.map(Segment::row_count).sum::<usize>() > MAX_SELECTIVITY_RATIO * key_count
 }
 
 fn list_group_keys(aggregate: &Aggregate) -> Vec<&Expr> {

@@ -107,22 +107,37 @@ fn every_key_type_and_semiring_matches_the_separate_operators() {
                 Expr::predicate(Function::IsNull, vec![get_column(2)]),
                 Expr::predicate(Function::LessOrEqual, vec![get_column(2), Expr::bigint(30)]),
             ]);
-            let plan = (Plan::Scan(scan).filter(is_selected).join(
+            let join = Plan::Scan(scan).filter(is_selected).join(
                 kind,
                 message,
                 keys[..key_width].into(),
                 None,
-            ))
-            .aggregate(groups[..key_width].into(), (8..).map(ColumnId).zip(calls).collect());
-            let mut expected = apply_each_operator(&plan, &context).unwrap().batch.to_rows();
-            expected.sort_by(|left, right| compare_rows(left, right));
-            assert!((5000..14_000).contains(&expected.len()), "{} groups", expected.len());
-            assert!(
-                get_sorted_rows(&plan, &context) == expected,
-                "{kind:?} on {:?}",
-                create_value(1)
             );
-            assert_eq!(context.resources.memory.get_used_bytes(), 0);
+            // The second key is not a stored column.
+            let computed_key = (
+                ColumnId(20),
+                Expr::call(
+                    Function::Modulo,
+                    vec![product.clone(), Expr::bigint(7)],
+                    DataType::BigInt,
+                ),
+            );
+            for (groups, group_counts) in
+                [(&groups[..key_width], 5000..14_000), (&[computed_key], 2..15)]
+            {
+                let plan = join
+                    .clone()
+                    .aggregate(groups.into(), (8..).map(ColumnId).zip(calls.clone()).collect());
+                let mut expected = apply_each_operator(&plan, &context).unwrap().batch.to_rows();
+                expected.sort_by(|left, right| compare_rows(left, right));
+                assert!(group_counts.contains(&expected.len()), "{} groups", expected.len());
+                assert!(
+                    get_sorted_rows(&plan, &context) == expected,
+                    "{kind:?} on {:?}",
+                    create_value(1)
+                );
+                assert_eq!(context.resources.memory.get_used_bytes(), 0);
+            }
         }
     }
 }
