@@ -164,8 +164,8 @@ pub fn take_indexes<T: Clone>(values: &[T], indexes: &[u32]) -> Vec<T> {
         "index {last_index} exceeds {} values",
         values.len()
     );
-    // SAFETY: the assertion covers every index. A bounds check for each would prevent vectorization.
-    map_slice(indexes, move |index| unsafe { values.get_unchecked(index as usize) }.clone())
+    // SAFETY: the assertion covers every index. This loop is faster than vector gathers.
+    indexes.iter().map(|&index| unsafe { values.get_unchecked(index as usize) }.clone()).collect()
 }
 
 /// Whether `predicate` holds for any value. It has no early exit.

@@ -4,13 +4,15 @@
 //! bits that a chunk's values use, and a second one writes only the limbs that cover those.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use cutwise_types::simd::{fold_slice, run_vectorized};
-use cutwise_types::{ExactFloat, LIMB_BIT_COUNT, is_negative_zero};
+use cutwise_types::{Column, ColumnData, ExactFloat, LIMB_BIT_COUNT, is_negative_zero};
 use dashu_base::{BitTest, Sign};
 use dashu_int::Word;
 
 use super::words::{BLOCK_LENGTH, Block};
+use crate::relation::replace_nulls;
 
 const WINDOW_LIMB_COUNT: i32 = 6;
 /// The exponent of the smallest subnormal double.
@@ -33,7 +35,15 @@ impl BitRange {
     const SPECIAL: Self = Self { top: 1 << 24, bottom: -(1 << 24) };
 
     /// -0 is special only if `is_zero_signed`.
-    pub fn from_floats(values: &[f64], is_zero_signed: bool) -> Self {
+    pub fn from_float(value: f64, is_zero_signed: bool) -> Self {
+        match Self::from_floats(&[value]) {
+            (_, true) if is_zero_signed => Self::SPECIAL,
+            (range, _) => range,
+        }
+    }
+
+    /// Takes -0 for zero, and also returns whether it occurs.
+    fn from_floats(values: &[f64]) -> (Self, bool) {
         let initial_state = (0, u64::MAX, 0, false);
         let (max, min, union, has_negative_zero) =
             fold_slice(values, initial_state, |(max, min, union, has_negative_zero), value| {
@@ -45,15 +55,13 @@ impl BitRange {
                     has_negative_zero | is_negative_zero(value),
                 )
             });
-        if !f64::from_bits(max).is_finite() || is_zero_signed && has_negative_zero {
-            return Self::SPECIAL;
+        if !f64::from_bits(max).is_finite() {
+            return (Self::SPECIAL, has_negative_zero);
         }
-        let Some(min) = min.checked_add(1) else { return Self::ZERO };
+        let Some(min) = min.checked_add(1) else { return (Self::ZERO, has_negative_zero) };
         let get_unit_exponent = |bits: u64| ((bits >> 52) as i32).max(1) + MIN_EXPONENT - 1;
-        Self {
-            top: get_unit_exponent(max) + 53,
-            bottom: get_unit_exponent(min) + (union | 1 << 52).trailing_zeros() as i32,
-        }
+        let bottom = get_unit_exponent(min) + (union | 1 << 52).trailing_zeros() as i32;
+        (Self { top: get_unit_exponent(max) + 53, bottom }, has_negative_zero)
     }
 
     pub fn from_exact_float(value: &ExactFloat) -> Self {
@@ -92,6 +100,55 @@ impl BitRange {
             false => *ranges.select_nth_unstable_by_key(middle, |range| range.top).1,
         })
     }
+}
+
+/// The doubles of one chunk that several sums read, as those of `corr` do.
+#[derive(Default)]
+pub(super) struct Factors(Vec<Factor>);
+
+struct Factor {
+    source: Arc<Column>,
+    is_skipped: Option<Vec<bool>>,
+    /// Has zeros for the skipped rows.
+    values: Arc<Column>,
+    range: BitRange,
+    has_negative_zero: bool,
+}
+
+impl Factors {
+    /// Replaces each value that `is_skipped` by zero, and returns the range of `values`. -0 is special
+    /// only if `is_zero_signed`.
+    pub fn prepare_factor(
+        &mut self,
+        values: &mut Arc<Column>,
+        is_skipped: Option<&[bool]>,
+        is_zero_signed: bool,
+    ) -> BitRange {
+        let is_equal = |factor: &Factor| {
+            Arc::ptr_eq(&factor.source, values) && factor.is_skipped.as_deref() == is_skipped
+        };
+        let index = self.0.iter().position(is_equal).unwrap_or_else(|| {
+            let source = values.clone();
+            let values =
+                is_skipped.map_or_else(|| source.clone(), |mask| clear_rows(&source, mask));
+            let (range, has_negative_zero) = BitRange::from_floats(get_floats(&values));
+            let is_skipped = is_skipped.map(<[bool]>::to_vec);
+            self.0.push(Factor { source, is_skipped, values, range, has_negative_zero });
+            self.0.len() - 1
+        });
+        let factor = &self.0[index];
+        values.clone_from(&factor.values);
+        if is_zero_signed && factor.has_negative_zero { BitRange::SPECIAL } else { factor.range }
+    }
+}
+
+pub(super) fn get_floats(column: &Column) -> &[f64] {
+    let ColumnData::Float(values) = &column.data else { unreachable!("a factor has doubles") };
+    values
+}
+
+pub(super) fn clear_rows(floats: &Column, is_cleared: &[bool]) -> Arc<Column> {
+    Arc::new(ColumnData::Float(replace_nulls(get_floats(floats), is_cleared, 0.0)).into())
 }
 
 /// The consecutive limbs that one sum may use.

@@ -15,7 +15,9 @@ use dashu_int::IBig;
 
 use super::exact_sum::ExactSum;
 use super::group_scales::GroupScales;
-use super::limbs::{BitRange, MAX_LIMB, Window, extract_limb, split_floats};
+use super::limbs::{
+    BitRange, MAX_LIMB, Window, clear_rows, extract_limb, get_floats, split_floats,
+};
 use super::row_mask::merge_masks;
 use super::words::{Adder, WordTable, write_pairs};
 use crate::relation::replace_nulls;
@@ -131,38 +133,29 @@ impl SumAccumulator {
         mut factors: Vec<Arc<Column>>,
         nulls: Option<&[bool]>,
     ) -> Result<()> {
-        let clear_rows = |factors: &mut [Arc<Column>], is_cleared: &[bool]| {
-            for factor in factors {
-                let values = replace_nulls(get_floats(factor), is_cleared, 0.0);
-                *factor = Arc::new(ColumnData::Float(values).into());
-            }
-        };
-        nulls.inspect(|nulls| clear_rows(&mut factors, nulls));
-        let measure_rows = |rows: std::ops::Range<usize>| {
-            let measure = |factor: &Column| {
-                BitRange::from_floats(&get_floats(factor)[rows.clone()], factors.len() == 1)
-            };
-            let range = measure(&factors[0]);
-            match factors.get(1) {
-                Some(right) if Arc::ptr_eq(&factors[0], right) => range.multiply(range),
-                Some(right) => range.multiply(measure(right)),
-                None => range,
-            }
-        };
-        let mut range = measure_rows(0..adder.groups.len());
+        let is_zero_signed = factors.len() == 1;
+        let factor_ranges = factors
+            .iter_mut()
+            .map(|factor| adder.factors.prepare_factor(factor, nulls, is_zero_signed));
+        let mut range = factor_ranges.reduce(BitRange::multiply).expect("there is a factor");
         self.window = self.window.or_else(|| range.is_ordinary().then(|| Window::new(range)));
         if self.can_add(range) {
             self.scales.mark_rows(adder, 1, nulls);
         } else {
-            let ranges =
-                Vec::from_iter((0..adder.groups.len()).map(|row| measure_rows(row..row + 1)));
+            let measure_row = |row: usize| {
+                let values = factors.iter().map(|factor| get_floats(factor)[row]);
+                values
+                    .map(|value| BitRange::from_float(value, is_zero_signed))
+                    .reduce(BitRange::multiply)
+            };
+            let ranges = Vec::from_iter((0..adder.groups.len()).filter_map(measure_row));
             let get_value = |row: usize| {
                 let values = factors.iter().map(|factor| ExactFloat::from(get_floats(factor)[row]));
                 values.reduce(|left, right| &left * &right).expect("there is a factor")
             };
             let is_outlier;
             (range, is_outlier) = self.add_outliers(adder, &ranges, nulls, get_value)?;
-            clear_rows(&mut factors, &is_outlier);
+            factors.iter_mut().for_each(|factor| *factor = clear_rows(factor, &is_outlier));
         }
         let exponents = self.list_exponents(range);
         if !exponents.is_empty() {
@@ -416,11 +409,6 @@ impl SumAccumulator {
         }
         self.remainders[group as usize].merge(&addend)
     }
-}
-
-fn get_floats(column: &Column) -> &[f64] {
-    let ColumnData::Float(values) = &column.data else { unreachable!("a factor has doubles") };
-    values
 }
 
 /// Returns the mantissas and the scale.

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use cutwise_types::simd::{fold_slice, run_vectorized};
 
+use super::limbs::Factors;
 use crate::relation::find_long_runs;
 use crate::stream::CHUNK_ROW_COUNT;
 
@@ -113,12 +114,13 @@ pub(super) struct Adder<'a> {
     pub table: &'a mut WordTable,
     pub groups: &'a [u32],
     pub group_count: usize,
+    pub factors: Factors,
     terms: Vec<Term>,
 }
 
 impl<'a> Adder<'a> {
     pub fn new(table: &'a mut WordTable, groups: &'a [u32], group_count: usize) -> Self {
-        Self { table, groups, group_count, terms: Vec::new() }
+        Self { table, groups, group_count, factors: Factors::default(), terms: Vec::new() }
     }
 
     /// Returns an adder for other rows, whose groups are `groups`.

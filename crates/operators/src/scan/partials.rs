@@ -35,7 +35,7 @@ use crate::stream::{Flow, Sink, emit_batch};
 /// Columns are added to the keys only while this many rows per group are expected to remain.
 const MIN_ROWS_PER_EXTENDED_GROUP: usize = 24;
 /// An exact sum of doubles costs as much to output and to merge as fifty rows do to add.
-const MIN_ROWS_PER_FLOAT_GROUP: usize = 256;
+const MIN_ROWS_PER_FLOAT_SUM: usize = 256;
 /// A missing partial is not computed if a scan would read under one in this many blocks.
 const SELECTIVE_SCAN_RATIO: usize = 4;
 
@@ -250,10 +250,10 @@ fn compute_partial(
     let grouped = GroupedScan::new(&scan, &definition.aggregation, vec![part]);
     let mut aggregator = Aggregator::new(&grouped.aggregation, context);
     let column_count = definition.aggregation.keys.len() + definition.aggregation.calls.len();
-    let has_float_sum =
-        definition.aggregation.calls.iter().any(|call| call.data_type == DataType::ExactFloat);
+    let float_sums =
+        definition.aggregation.calls.iter().filter(|call| call.data_type == DataType::ExactFloat);
     let min_rows_per_group =
-        if has_float_sum { MIN_ROWS_PER_FLOAT_GROUP } else { MIN_PARTIAL_ROWS_PER_GROUP };
+        MIN_PARTIAL_ROWS_PER_GROUP.max(MIN_ROWS_PER_FLOAT_SUM * float_sums.count());
     let outcome = grouped.stream_rows(&mut |chunk| {
         aggregator.add_chunk(&grouped.columns, &chunk)?;
         let is_too_large = aggregator
