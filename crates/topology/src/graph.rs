@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use cutwise_types::{NodeId, NodeSet};
 use parking_lot::Mutex;
@@ -32,8 +33,22 @@ pub struct Outages {
     pub replica_hosts: Vec<(NodeId, NodeId)>,
 }
 
-/// For a source and a target, the share of the link's configured rate that it delivers, above 0.
-pub type SlowLinks = BTreeMap<(NodeId, NodeId), f64>;
+/// By source and target.
+pub type SlowLinks = BTreeMap<(NodeId, NodeId), LinkSlowdown>;
+
+/// How one direction of a link differs from its configuration.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LinkSlowdown {
+    /// The share of the configured rate that it delivers, above 0.
+    pub rate_share: f64,
+    pub extra_latency: Duration,
+}
+
+impl Default for LinkSlowdown {
+    fn default() -> Self {
+        Self { rate_share: 1.0, extra_latency: Duration::ZERO }
+    }
+}
 
 /// One direction of a link.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -97,8 +112,9 @@ impl Graph {
                 .all(|pair| nodes.contains(pair.0) && !outages.dead_links.contains(pair));
             let rate = link.get_bytes_per_second().min(VIRTUAL_BYTES_PER_SECOND / 2.0);
             for (source, target) in directions.into_iter().filter(|_| is_live) {
-                let share = slow_links.get(&(source, target)).unwrap_or(&1.0);
-                add_edge(source, target, rate * share, link.latency.as_secs_f64());
+                let slowdown = slow_links.get(&(source, target)).copied().unwrap_or_default();
+                let latency = link.latency + slowdown.extra_latency;
+                add_edge(source, target, rate * slowdown.rate_share, latency.as_secs_f64());
             }
         }
         for &(home, host) in &outages.replica_hosts {

@@ -24,6 +24,6 @@ pub use cost::{Demand, Direction, MAX_FRAME_PAYLOAD_BYTES, RouteCost};
 pub use cut::Cut;
 pub use file::{LinkEntry, NodeEntry, REFERENCE_BANDWIDTH_BPS, REFERENCE_LATENCY, TopologyFile};
 pub use generate::{MAX_GENERATED_NODE_COUNT, TopologyKind};
-pub use graph::{Edge, Graph, Outages, SlowLinks, UNREACHABLE};
+pub use graph::{Edge, Graph, LinkSlowdown, Outages, SlowLinks, UNREACHABLE};
 pub use topology::{Link, MAX_NODE_COUNT, Topology};
 pub use tree::{Route, Tree};

@@ -26,11 +26,11 @@ pub(crate) struct Advertisement {
 /// How soon a new advertisement must be passed on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
-    /// Only loads or rates changed. The advertisement takes the place of the next heartbeat.
+    /// Only loads or rates changed. The advertisement travels with the next heartbeat.
     NextTick,
-    /// Something came up. Such advertisements arrive in bursts, so they are rate limited.
+    /// Something came up, or a delay changed. Such advertisements arrive in bursts, so they are rate limited.
     RateLimited,
-    /// Something went down, or a node became suspected.
+    /// Something went down or fell silent.
     Immediate,
 }
 
@@ -148,6 +148,7 @@ impl LinkStateDatabase {
         let became_unreadable = status.is_unreadable && !previous.is_unreadable;
         if became_unreadable
             || !self.state.get_suspected_nodes().is_subset(&previous_suspects)
+            || !status.silent_neighbours.is_subset(&previous.silent_neighbours)
             || !status.down_neighbours.is_subset(&previous.down_neighbours)
         {
             Urgency::Immediate
@@ -155,6 +156,7 @@ impl LinkStateDatabase {
             && status.is_unreadable == previous.is_unreadable
             && status.down_neighbours == previous.down_neighbours
             && status.silent_neighbours == previous.silent_neighbours
+            && status.delays == previous.delays
         {
             Urgency::NextTick
         } else {

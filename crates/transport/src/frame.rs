@@ -10,6 +10,7 @@ use cutwise_types::{Error, NodeId, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::delay_estimator::Heartbeat;
 use crate::path_monitor::Feedback;
 use crate::source_route::SourceRoute;
 use crate::{Class, Service};
@@ -43,8 +44,8 @@ pub(crate) enum Envelope {
     Reply {
         call_id: u64,
     },
-    /// A list of advertisements, or a heartbeat if the payload is empty.
-    LinkState,
+    /// A list of advertisements, which may be empty.
+    LinkState(Option<Heartbeat>),
     /// Passes [`Mesh::cancel_flow`](crate::Mesh::cancel_flow) to a neighbour.
     Cancellation {
         flow: u64,
@@ -224,7 +225,7 @@ pub(crate) mod tests {
             Envelope::Message(service),
             Envelope::Request { service, call_id },
             Envelope::Reply { call_id },
-            Envelope::LinkState,
+            Envelope::LinkState(None),
             Envelope::Cancellation { flow },
             Envelope::Feedback(Feedback::Receipt(flow)),
         ][random.random_range(0..6)];

@@ -9,6 +9,7 @@ mod calls;
 mod cluster_evidence;
 mod connector;
 pub mod credentials;
+mod delay_estimator;
 mod delivery;
 mod driver;
 mod failure_detector;

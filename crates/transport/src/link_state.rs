@@ -1,24 +1,30 @@
 //! One node's view of which links and nodes are up.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use cutwise_topology::{Outages, SlowLinks, Topology};
+use cutwise_topology::{LinkSlowdown, Outages, SlowLinks, Topology};
 use cutwise_types::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
+use crate::delay_estimator::LinkDelay;
 use crate::link::LinkParameters;
 use crate::rate_estimator::FULL_RATE_PERCENT;
 
 /// The load level of a saturated link.
 pub(crate) const MAX_LOAD_LEVEL: u8 = 4;
+/// The delay of a silent link: about the time until it is declared down.
+const SILENCE_DELAY: Duration = Duration::from_secs(1);
+/// The share of its rate that an intermittent link is planned with.
+const INTERMITTENT_RATE_SHARE: f64 = 0.125;
 
 /// Differs between the runs of one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProcessId(pub(crate) [u8; 4]);
 
-/// What a node says about itself. It lists only exceptions, so a healthy node's takes nine bytes.
+/// What a node says about itself. It lists only exceptions, so a healthy node's takes ten bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct NodeStatus {
     pub process_id: ProcessId,
@@ -30,6 +36,8 @@ pub(crate) struct NodeStatus {
     pub load_levels: Vec<(NodeId, u8)>,
     /// The measured rates of the outgoing links that are slower than configured.
     pub rate_percents: Vec<(NodeId, u8)>,
+    /// The live links that take longer than configured.
+    pub delays: Vec<(NodeId, LinkDelay)>,
 }
 
 /// An immutable snapshot. Its paths are computed on first use.
@@ -47,8 +55,11 @@ pub struct LinkState {
     down_neighbours: Arc<BTreeMap<NodeId, NodeSet>>,
     load_levels: Arc<BTreeMap<NodeId, Vec<(NodeId, u8)>>>,
     rate_percents: Arc<BTreeMap<NodeId, Vec<(NodeId, u8)>>>,
+    delays: Arc<BTreeMap<NodeId, Vec<(NodeId, LinkDelay)>>>,
     silent_neighbours: Arc<BTreeMap<NodeId, NodeSet>>,
     suspected_nodes: NodeSet,
+    /// `hops` with the extra delays.
+    measured_hops: Arc<OnceLock<Arc<Hops>>>,
     paths: Arc<OnceLock<ShortestPaths>>,
     bypass: Arc<OnceLock<Arc<LinkState>>>,
 }
@@ -77,14 +88,16 @@ impl LinkState {
             down_neighbours: Arc::default(),
             load_levels: Arc::default(),
             rate_percents: Arc::default(),
+            delays: Arc::default(),
             silent_neighbours: Arc::default(),
             suspected_nodes: NodeSet::new(),
+            measured_hops: Arc::default(),
             paths: Arc::default(),
             bypass: Arc::default(),
         }
     }
 
-    /// Increases when a link, a node's state or the topology changes, but not a load or rate.
+    /// Increases when a link, a delay, a node's state or the topology changes, but not a load or rate.
     pub fn get_version(&self) -> u64 {
         self.version
     }
@@ -174,13 +187,49 @@ impl LinkState {
 
     /// The link directions that were measured to be slower than configured.
     pub fn list_slow_links(&self) -> SlowLinks {
-        let directions = self.rate_percents.iter().flat_map(|(&source, percents)| {
-            percents.iter().map(move |&(target, percent)| {
-                let percent = percent.clamp(1, FULL_RATE_PERCENT);
-                ((source, target), f64::from(percent) / f64::from(FULL_RATE_PERCENT))
-            })
-        });
-        directions.collect()
+        let mut slow_links = SlowLinks::new();
+        for (source, target) in self.list_delayed_directions() {
+            let is_intermittent =
+                self.find_delays(source, target).any(|delay| delay.is_intermittent);
+            let slowdown = LinkSlowdown {
+                rate_share: if is_intermittent { INTERMITTENT_RATE_SHARE } else { 1.0 },
+                extra_latency: self.get_extra_delay(source, target),
+            };
+            slow_links.insert((source, target), slowdown);
+        }
+        for (&source, percents) in self.rate_percents.iter() {
+            for &(target, percent) in percents {
+                let share = f64::from(percent.max(1)) / f64::from(FULL_RATE_PERCENT);
+                let slowdown = slow_links.entry((source, target)).or_default();
+                slowdown.rate_share = slowdown.rate_share.min(share);
+            }
+        }
+        slow_links
+    }
+
+    /// Returns how much longer than configured a message takes on a link, in either direction.
+    pub fn get_extra_delay(&self, first: NodeId, second: NodeId) -> Duration {
+        if self.is_link_silent(first, second) {
+            return SILENCE_DELAY;
+        }
+        let milliseconds = self.find_delays(first, second).map(|delay| delay.extra_milliseconds);
+        Duration::from_millis(milliseconds.max().unwrap_or(0).into())
+    }
+
+    /// Yields what the two ends advertise about a link.
+    fn find_delays(&self, first: NodeId, second: NodeId) -> impl Iterator<Item = LinkDelay> {
+        [(first, second), (second, first)].into_iter().filter_map(|(node, neighbour)| {
+            Some(self.delays.get(&node)?.iter().find(|entry| entry.0 == neighbour)?.1)
+        })
+    }
+
+    fn list_delayed_directions(&self) -> BTreeSet<(NodeId, NodeId)> {
+        let delayed_links = (self.delays.iter())
+            .flat_map(|(&node, delays)| delays.iter().map(move |entry| (node, entry.0)));
+        let silent_links = (self.silent_neighbours.iter())
+            .flat_map(|(&node, neighbours)| neighbours.iter().map(move |other| (node, other)));
+        let links = delayed_links.chain(silent_links);
+        links.flat_map(|(first, second)| [(first, second), (second, first)]).collect()
     }
 
     /// The hops of the fastest live path, or `None` if `node` is unreachable.
@@ -199,7 +248,8 @@ impl LinkState {
         let times = &earlier.get_paths().times;
         let (mut frontier, mut visited) = (vec![destination], NodeSet::single(destination));
         while let Some(node) = frontier.pop() {
-            for &(previous, hop_time) in earlier.hops.get(node.index()).into_iter().flatten() {
+            for &(previous, hop_time) in earlier.get_hops().get(node.index()).into_iter().flatten()
+            {
                 if earlier.is_reported_up(previous, node)
                     && times[previous.index()].checked_add(hop_time) == Some(times[node.index()])
                 {
@@ -224,6 +274,7 @@ impl LinkState {
             down_neighbours: self.down_neighbours.get(&node).cloned().unwrap_or_default(),
             silent_neighbours: self.silent_neighbours.get(&node).cloned().unwrap_or_default(),
             load_levels: self.load_levels.get(&node).cloned().unwrap_or_default(),
+            delays: self.delays.get(&node).cloned().unwrap_or_default(),
             rate_percents: self.rate_percents.get(&node).cloned().unwrap_or_default(),
         }
     }
@@ -252,8 +303,11 @@ impl LinkState {
         if status.rate_percents != previous.rate_percents {
             set_unless_default(&mut self.rate_percents, node, &status.rate_percents);
         }
-        if status.silent_neighbours != previous.silent_neighbours {
+        if status.silent_neighbours != previous.silent_neighbours
+            || status.delays != previous.delays
+        {
             set_unless_default(&mut self.silent_neighbours, node, &status.silent_neighbours);
+            set_unless_default(&mut self.delays, node, &status.delays);
             self.discard_paths();
         }
         self.update_suspected_nodes();
@@ -289,7 +343,7 @@ impl LinkState {
 
     fn discard_paths(&mut self) {
         self.version += 1;
-        (self.paths, self.bypass) = Default::default();
+        (self.measured_hops, self.paths, self.bypass) = Default::default();
     }
 
     /// Yields each link of `node` that is up and not silent: the index and the name of its neighbour, and the nanoseconds of
@@ -298,7 +352,7 @@ impl LinkState {
         &self,
         node: NodeId,
     ) -> impl Iterator<Item = (usize, NodeId, u64)> {
-        let hops = self.hops[node.index()].iter().enumerate();
+        let hops = self.get_hops()[node.index()].iter().enumerate();
         hops.map(|(port, &(neighbour, hop_time))| (port, neighbour, hop_time)).filter(move |hop| {
             self.is_reported_up(node, hop.1) && !self.is_link_silent(node, hop.1)
         })
@@ -316,6 +370,22 @@ impl LinkState {
         *self.get_paths().routes.get(destination.index())?
     }
 
+    fn get_hops(&self) -> &Hops {
+        if self.delays.is_empty() && self.silent_neighbours.is_empty() {
+            return &self.hops;
+        }
+        self.measured_hops.get_or_init(|| {
+            let mut hops = self.hops.to_vec();
+            for (source, target) in self.list_delayed_directions() {
+                let node_hops = hops.get_mut(source.index()).into_iter().flatten();
+                for (_, hop_time) in node_hops.filter(|(neighbour, _)| *neighbour == target) {
+                    *hop_time += self.get_extra_delay(source, target).as_nanos() as u64;
+                }
+            }
+            hops.into()
+        })
+    }
+
     fn get_paths(&self) -> &ShortestPaths {
         self.paths.get_or_init(|| self.compute_paths())
     }
@@ -331,7 +401,7 @@ impl LinkState {
             *route = Some((first_hop, hop_count));
             times[node.index()] = time;
             reachable_nodes.insert(node);
-            for &(neighbour, hop_time) in &self.hops[node.index()] {
+            for &(neighbour, hop_time) in &self.get_hops()[node.index()] {
                 let time = time.saturating_add(hop_time);
                 if time <= times[neighbour.index()] && self.is_reported_up(node, neighbour) {
                     times[neighbour.index()] = time;

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::holding::Condition;
 use crate::acknowledgements::AcknowledgementModel;
+use crate::delay_estimator::DelayEstimator;
 use crate::failure_detector::TICK_INTERVAL;
 use crate::flooding::FloodLimiter;
 use crate::frame::{Envelope, Frame, FrameEncoder, MAX_FRAME_PAYLOAD_BYTES, Part};
@@ -86,6 +87,7 @@ pub(crate) struct Link {
     /// When the send queue was last read, if it filled the window then.
     last_stall_time: Option<Instant>,
     pub rate: RateEstimator,
+    pub delay: DelayEstimator,
     encoder: FrameEncoder,
     acknowledgements: AcknowledgementModel,
     /// The nodes whose latest advertisement has not been sent to the neighbour.
@@ -97,7 +99,6 @@ pub(crate) struct Link {
     pub is_silence_reported: Option<bool>,
     statistics: LinkStatistics,
     last_contact: Option<Instant>,
-    last_send_time: Instant,
     load_window_start: Instant,
     load_window_bytes: usize,
 }
@@ -125,6 +126,7 @@ impl Link {
             path: PathMonitor::default(),
             last_stall_time: None,
             rate: RateEstimator::new(now),
+            delay: DelayEstimator::new(now),
             encoder: FrameEncoder::default(),
             acknowledgements: AcknowledgementModel::default(),
             unsent_advertisements: NodeSet::new(),
@@ -145,7 +147,6 @@ impl Link {
                 time_since_contact: None,
             },
             last_contact: None,
-            last_send_time: now,
             load_window_start: now,
             load_window_bytes: 0,
         }
@@ -233,6 +234,7 @@ impl Link {
         self.set_condition(Condition::Down, true, now);
         self.stall_detector = StallDetector::default();
         self.load_level = 0;
+        self.delay.record_failure();
         self.shaper.clear_packets();
         (self.window, self.last_stall_time) = Default::default();
         self.rate = RateEstimator::new(now);
@@ -310,7 +312,6 @@ impl Link {
                 }
                 charged_bytes
             });
-            self.last_send_time = now;
         }
     }
 
@@ -356,10 +357,6 @@ impl Link {
         };
         let poll_time = last_stall_time + self.shaper.get_segment_time();
         self.shaper.get_deadline(false).into_iter().chain([poll_time]).min()
-    }
-
-    pub fn needs_heartbeat(&self, now: Instant) -> bool {
-        self.scheduler.is_empty() && self.last_send_time + TICK_INTERVAL / 5 <= now
     }
 
     /// Returns the bytes of load reports that one tick may send.

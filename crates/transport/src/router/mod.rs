@@ -194,7 +194,7 @@ impl Router {
             && link.scheduler.is_empty()
             && link.is_up()
         {
-            self.send_link_state(neighbour, Bytes::new(), now);
+            self.send_link_state(neighbour, None, Bytes::new(), now);
         }
         if self.is_cancelled(frame.class) {
             self.reject_cancelled_frame(neighbour, &frame, now);
@@ -206,7 +206,11 @@ impl Router {
         }
         let (source, class) = (frame.route.map_or(neighbour, |route| route.source), frame.class);
         match self.reassembler.add_frame(source, frame, now) {
-            Reassembly::Complete(Envelope::LinkState, payload) => {
+            Reassembly::Complete(Envelope::LinkState(heartbeat), payload) => {
+                if let Some(heartbeat) = heartbeat {
+                    let link = self.get_link(neighbour);
+                    link.delay.handle_heartbeat(heartbeat, link.parameters.latency, now);
+                }
                 self.handle_advertisements(neighbour, &payload, now)?;
             }
             Reassembly::Complete(Envelope::Cancellation { flow }, _) => {
@@ -268,7 +272,9 @@ impl Router {
             Envelope::Reply { call_id } => {
                 return self.delivery.deliver_reply(source, call_id, payload);
             }
-            Envelope::LinkState | Envelope::Cancellation { .. } | Envelope::Feedback(_) => return,
+            Envelope::LinkState(_) | Envelope::Cancellation { .. } | Envelope::Feedback(_) => {
+                return;
+            }
         };
         self.delivery.deliver_message(service, Message { source, class, payload, reply_address });
     }

@@ -9,6 +9,7 @@ use cutwise_types::{NodeId, NodeSet, Result};
 use tokio::time::Instant;
 
 use super::{OutgoingMessage, Router};
+use crate::delay_estimator::Heartbeat;
 use crate::flooding::{Advertisement, Urgency};
 use crate::frame::Envelope;
 use crate::link::Link;
@@ -17,7 +18,7 @@ use crate::rate_estimator::FULL_RATE_PERCENT;
 use crate::{Class, MeshEvent};
 
 /// The encoded size of a typical advertisement with loads.
-const LOAD_REPORT_BYTES: usize = 16;
+const LOAD_REPORT_BYTES: usize = 20;
 const TICKS_PER_EXPIRY: u64 = 20;
 /// After fewer silent ticks, a neighbour may not have been due to send a heartbeat.
 const MIN_REPORTED_TICKS: u32 = 2;
@@ -38,10 +39,10 @@ impl Router {
         let urgency = self.database.advertise_status(self.get_own_status(), observed_sequence);
         self.mark_unsent(self.node, None);
         // This node's advertisement goes ahead of the database, so that the link is usable sooner.
-        self.send_advertisements(neighbour, usize::MAX, now);
+        self.send_advertisements(neighbour, now);
         let known_nodes = self.database.get_state().get_known_nodes().clone();
         self.get_link(neighbour).unsent_advertisements = known_nodes;
-        self.send_advertisements(neighbour, usize::MAX, now);
+        self.send_advertisements(neighbour, now);
         self.finish_update(urgency, now);
         tracing::debug!(neighbour = self.get_node_name(neighbour), "link is up");
         self.delivery.emit_event(MeshEvent::LinkUp { neighbour });
@@ -97,14 +98,14 @@ impl Router {
             self.update_link_rate(neighbour, now);
             self.count_silence(neighbour, now);
         }
+        self.links.values_mut().for_each(|link| link.delay.handle_tick());
         self.detector.decay_lateness();
         self.advertise_own_status(now);
         for neighbour in self.list_live_neighbours().iter() {
             let max_count = self.links[&neighbour].get_load_report_budget() / LOAD_REPORT_BYTES;
-            self.send_advertisements(neighbour, max_count.max(1), now);
-            if self.links[&neighbour].needs_heartbeat(now) {
-                self.send_link_state(neighbour, Bytes::new(), now);
-            }
+            let payload = self.take_advertisements(neighbour, max_count.max(1));
+            let heartbeat = self.get_link(neighbour).delay.create_heartbeat(now);
+            self.send_link_state(neighbour, Some(heartbeat), payload, now);
         }
         self.retry_parked_frames(now);
         self.tick_count += 1;
@@ -229,6 +230,9 @@ impl Router {
             load_levels: busy_links
                 .map(|(&neighbour, link)| (neighbour, link.load_level))
                 .collect(),
+            delays: (self.links.iter().filter(|(_, link)| link.is_up()))
+                .filter_map(|(&neighbour, link)| Some((neighbour, link.delay.get_delay()?)))
+                .collect(),
             rate_percents: rates.filter(|&(_, percent)| percent < FULL_RATE_PERCENT).collect(),
         }
     }
@@ -288,7 +292,7 @@ impl Router {
             }
         }
         for neighbour in neighbours.iter() {
-            self.send_advertisements(neighbour, usize::MAX, now);
+            self.send_advertisements(neighbour, now);
         }
     }
 
@@ -296,11 +300,19 @@ impl Router {
         self.links.values().filter_map(|link| link.flood_limiter.get_deadline()).min()
     }
 
-    fn send_advertisements(&mut self, neighbour: NodeId, max_count: usize, now: Instant) {
+    fn send_advertisements(&mut self, neighbour: NodeId, now: Instant) {
+        let payload = self.take_advertisements(neighbour, usize::MAX);
+        if !payload.is_empty() {
+            self.send_link_state(neighbour, None, payload, now);
+        }
+    }
+
+    /// Encodes up to `max_count` advertisements that `neighbour` lacks, or returns no bytes.
+    fn take_advertisements(&mut self, neighbour: NodeId, max_count: usize) -> Bytes {
         let tick_count = self.tick_count as usize;
         let unsent = &mut self.get_link(neighbour).unsent_advertisements;
         if unsent.is_empty() {
-            return;
+            return Bytes::new();
         }
         // The first node rotates, so that a tight budget starves none.
         let first_index = tick_count.wrapping_mul(max_count) % unsent.len();
@@ -309,11 +321,17 @@ impl Router {
         *unsent = unsent.difference(&nodes);
         let advertisements: Vec<Advertisement> =
             nodes.iter().map(|node| self.database.get_advertisement(node)).collect();
-        self.send_link_state(neighbour, encode_message(&advertisements), now);
+        encode_message(&advertisements)
     }
 
-    pub(super) fn send_link_state(&mut self, destination: NodeId, payload: Bytes, now: Instant) {
-        let (envelope, class) = (Envelope::LinkState, Class::Control);
+    pub(super) fn send_link_state(
+        &mut self,
+        destination: NodeId,
+        heartbeat: Option<Heartbeat>,
+        payload: Bytes,
+        now: Instant,
+    ) {
+        let (envelope, class) = (Envelope::LinkState(heartbeat), Class::Control);
         let message =
             OutgoingMessage { destination, envelope, class, payload, is_multipath: false };
         if let Err(error) = self.send_message(message, now) {

@@ -1,5 +1,6 @@
 //! Tests of whole meshes. All but the TLS tests run on in-memory links with a paused clock.
 
+mod delays;
 mod delivery;
 mod detours;
 mod failures;

@@ -45,8 +45,8 @@ async fn the_receiver_is_charged_an_acknowledgement_for_two_full_frames_or_one_s
     let idle_bytes = measure_reverse_bytes(None).await;
     for (length, expected) in [(10, 100), (10 * 1380, 500)] {
         let count = (measure_reverse_bytes(Some(length)).await - idle_bytes) / 66;
-        // Each of the 20 heartbeats in either direction may replace one.
-        assert!((expected - 40..=expected + 1).contains(&count), "{count} for {length} bytes");
+        // Each of the 20 heartbeats in either direction may replace or add one.
+        assert!((expected - 40..=expected + 40).contains(&count), "{count} for {length} bytes");
     }
 }
 

@@ -32,7 +32,9 @@ async fn measure_write_delay(mesh: &TestMesh) -> Duration {
 }
 
 fn list_slow_links(mesh: &TestMesh) -> Vec<((NodeId, NodeId), f64)> {
-    mesh[2].get_link_state().list_slow_links().into_iter().collect()
+    let slow_links = mesh[2].get_link_state().list_slow_links().into_iter();
+    let shares = slow_links.map(|(direction, slowdown)| (direction, slowdown.rate_share));
+    shares.filter(|&(_, share)| share < 1.0).collect()
 }
 
 #[tokio::test(start_paused = true)]
