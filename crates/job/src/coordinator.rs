@@ -6,23 +6,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_operators::Relation;
-use cutwise_runtime::{Stopwatch, sleep_excluding_pauses};
+use cutwise_runtime::sleep_excluding_pauses;
 use cutwise_segment::TableSnapshot;
 use cutwise_topology::Tree;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
 
+use crate::leases::Leases;
 use crate::liveness::wait_for_lost_host;
 use crate::mesh_view::ReplicaHosts;
 use crate::outbox::TICK_SECONDS;
+use crate::pin_schedule::PinSchedule;
 use crate::pins::PinReport;
 use crate::rank::{Origin, RootEvent, RootInput, start_rank};
 use crate::wire::Header;
 use crate::{Failure, Fault, JobId, JobNode, JobResult, Program, Stale, is_binding_valid};
 
-/// The share of a lease that the pins may take. The rest allows for clock drift.
-const USABLE_LEASE_SHARE: f64 = 0.9;
+/// About the size of a header with its packet.
+const HEADER_BYTES: f64 = 300.0;
 /// A suspicion may be false, so it ends only a job that is younger than this.
 const MAX_DISCARDED_TIME: Duration = Duration::from_secs(3);
 
@@ -91,12 +92,12 @@ pub(crate) async fn run_job(
     id: JobId,
     pins_first: bool,
 ) -> JobResult<JobOutput> {
-    let header = job.build_header(node.store.get_max_lease())?;
     let ranks = job.control_tree.list_members();
     if !job.homes.is_subset(&ranks) {
         // A host became unreachable between its choice and the planning.
         return Err(Failure::DISCONNECTED);
     }
+    let header = job.build_header(node, pins_first)?;
     let payload = node.programs.compress_program(&job.program, job.shape, &ranks).await?;
     let (program_sender, program) = oneshot::channel();
     let mut unsent_program = Some((program_sender, payload));
@@ -109,7 +110,7 @@ pub(crate) async fn run_job(
     };
     let mut lost_host = std::pin::pin!(wait_for_lost_host(node, &hosts, choose_link_state));
 
-    let (start_time, stopwatch) = (Instant::now(), Stopwatch::start());
+    let mut leases = Leases::start(header.pin_schedule.as_ref());
     let mut guard = AbortGuard { node, id, has_succeeded: false };
     let root = RootInput { program, overlay: job.overlay.clone(), events };
     start_rank(node, id, node.id, header.clone(), 0, Origin::Root(root));
@@ -118,7 +119,6 @@ pub(crate) async fn run_job(
     let (mut is_pinned, mut is_answered, mut is_finished) =
         (false, false, !job.waits_for_completion);
     let mut end_time = 0;
-    let lease = header.get_lease();
     let mut time_limit = std::pin::pin!(sleep_excluding_pauses(job.timeout));
     while !(is_pinned && is_answered && is_finished) {
         if let Some((sender, payload)) = unsent_program.take_if(|_| is_pinned || !pins_first) {
@@ -133,8 +133,10 @@ pub(crate) async fn run_job(
                 return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).into());
             }
             event = root_events.recv() => match event.ok_or(Failure::DISCONNECTED)? {
+                RootEvent::EarlyPinned(stopwatch) => leases.start_late_pins(stopwatch),
                 RootEvent::Pinned { report, logical_time } => {
-                    job.validate_pins(&header, &report, stopwatch.get_max_elapsed_time())?;
+                    leases.end_pins(node)?;
+                    job.validate_pins(&report)?;
                     job.validate_catalog(node, report.catalog_version).await?;
                     (output.replica_reads, is_pinned) = (report.replica_reads, true);
                     output.row_summaries = report.row_summaries;
@@ -147,8 +149,10 @@ pub(crate) async fn run_job(
                 RootEvent::Profiled(profile) => output.profile = Some(profile),
                 RootEvent::Finished => is_finished = true,
             },
-            () = tokio::time::sleep_until(start_time + lease.unwrap_or_default()),
-                if lease.is_some() && !is_pinned => return Err(Fault::LeaseExpired.into()),
+            () = leases.wait_for_expiry(), if !is_pinned => {
+                leases.end_pins(node)?;
+                return Err(Fault::LeaseExpired.into());
+            }
             host = &mut lost_host => {
                 tracing::debug!(job = ?id, ?host, "a host is lost");
                 return Err(Failure::DISCONNECTED);
@@ -161,10 +165,22 @@ pub(crate) async fn run_job(
 }
 
 impl Job<'_> {
-    fn build_header(&self, max_lease: Duration) -> JobResult<Header> {
+    /// After `has_lease_expired`, the fences get the longest lease.
+    fn build_header(&self, node: &JobNode, has_lease_expired: bool) -> JobResult<Header> {
         let topology = &self.catalog.topology;
+        let (link_state, max_lease) = (node.mesh.get_link_state(), node.store.get_max_lease());
+        let get_delay = |child, parent| {
+            let link = topology.find_link(child, parent);
+            let seconds = link.map_or(0.0, |link| {
+                link.latency.as_secs_f64() + HEADER_BYTES / link.get_bytes_per_second()
+            });
+            Duration::from_secs_f64(seconds) + link_state.get_extra_delay(child, parent)
+        };
+        let pin_time = if has_lease_expired { max_lease } else { node.pin_time.get_average() };
         // A single pin is a snapshot by itself.
-        let lease = (self.is_fenced && self.homes.len() > 1).then_some(max_lease);
+        let pin_schedule = (self.is_fenced && self.homes.len() > 1).then(|| {
+            PinSchedule::new(self.control_tree, &self.homes, get_delay, pin_time, max_lease)
+        });
         Ok(Header {
             catalog_version: self.catalog.version,
             topology_version: self.catalog.topology_version,
@@ -172,7 +188,7 @@ impl Job<'_> {
             hosts: self.hosts.clone(),
             homes: self.homes.clone(),
             tables: self.tables.iter().map(|(table, _)| *table).collect(),
-            lease_milliseconds: lease.map(|lease| lease.as_millis() as u32),
+            pin_schedule,
             timeout_seconds: u32::try_from(self.timeout.as_secs() + 2).unwrap_or(u32::MAX),
             is_new_query: self.is_new_query,
             caches_messages: self.caches_messages,
@@ -181,19 +197,11 @@ impl Job<'_> {
         })
     }
 
-    fn validate_pins(
-        &self,
-        header: &Header,
-        report: &PinReport,
-        elapsed: Duration,
-    ) -> JobResult<()> {
+    fn validate_pins(&self, report: &PinReport) -> JobResult<()> {
         if report.pin_count != self.homes.len() {
             let message =
                 format!("{} of {} fragments were pinned", report.pin_count, self.homes.len());
             return Err(Error::internal(message).into());
-        }
-        if header.get_lease().is_some_and(|lease| elapsed > lease.mul_f64(USABLE_LEASE_SHARE)) {
-            return Err(Fault::LeaseExpired.into());
         }
         let mut row_counts = self.tables.iter().zip(&report.row_counts);
         match row_counts.find(|((_, max_row_count), row_count)| *row_count > max_row_count) {

@@ -4,8 +4,9 @@
 //! *rank*: a home, whose work runs on a replica while the home is down. Its messages are reliable, so a
 //! link fault costs only a retransmission. A lost node fails the job, and the coordinator starts another.
 //!
-//! The header travels down the control tree. Each rank pins and fences its fragments on arrival and
-//! starts the program. Pin reports merge up the tree, and the release comes down. A rank stays until
+//! The header travels down the control tree. Each rank pins and fences its fragments on arrival, or
+//! after the slow ranks have, and starts the program.
+//! Pin reports merge up the tree, and the release comes down. A rank stays until
 //! its subtree has finished, so that the loss of any rank is noticed by its parent.
 
 mod binding;
@@ -14,12 +15,14 @@ mod dispatch;
 mod failure;
 mod hosts;
 mod identifiers;
+mod leases;
 mod liveness;
 mod load;
 mod mesh_view;
 mod message_cache;
 mod node;
 mod outbox;
+mod pin_schedule;
 mod pins;
 mod program_cache;
 mod rank;

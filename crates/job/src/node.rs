@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::dispatch::dispatch_messages;
 use crate::liveness::end_orphaned_ranks;
 use crate::message_cache::MessageCache;
+use crate::pin_schedule::PinTime;
 use crate::program_cache::ProgramCache;
 use crate::registry::Registry;
 use crate::requests::handle_request;
@@ -58,6 +59,7 @@ pub struct JobNode {
     pub(crate) load: Arc<dyn LoadRecorder>,
     pub(crate) messages: MessageCache,
     pub(crate) registry: Registry,
+    pub(crate) pin_time: PinTime,
     pub(crate) retries: RetryQueue,
     pub(crate) programs: ProgramCache,
     /// Each fence that a rank has taken holds a clone.
@@ -87,6 +89,7 @@ impl JobNode {
             job_ids: JobIdGenerator::new(id, mix_bits(config.seed)),
             mesh_views: MeshViewCache::default(),
             registry: Registry::default(),
+            pin_time: PinTime::default(),
             retries: RetryQueue::default(),
             programs: ProgramCache::new(cache.clone()),
             cache,

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use cutwise_collective::Communicator;
 use cutwise_storage::Fence;
-use cutwise_types::NodeId;
+use cutwise_topology::Tree;
+use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::dispatch::deliver_report;
+use crate::pin_schedule::PinSchedule;
 use crate::rank::RootEvent;
 use crate::{Failure, JobId, JobNode, JobResult, Rank, RowSummaries};
 
@@ -35,12 +37,66 @@ impl PinReport {
     }
 }
 
-/// A fence, and a clone of `JobNode::fence_token`.
-pub(crate) type CountedFence = (Fence, Arc<()>);
+pub(crate) struct CountedFence {
+    pub _fence: Fence,
+    /// A clone of `JobNode::fence_token`.
+    pub _token: Arc<()>,
+    pub lease: Option<Duration>,
+}
 
 /// The fence of a rank whose report is on its way to the coordinator. A relay has none.
 struct ReportedPin {
     fence: Option<CountedFence>,
+}
+
+/// One rank's part in the pins of a job.
+pub(crate) struct PinRound {
+    channel: Communicator,
+    /// The reports that the rank has received so far.
+    reports: Vec<PinReport>,
+    /// The children that have not reported.
+    pending_children: Vec<NodeId>,
+}
+
+impl PinRound {
+    pub fn new(channel: Communicator, tree: &Tree) -> Self {
+        Self { pending_children: tree.list_children(channel.rank()), reports: Vec::new(), channel }
+    }
+
+    pub fn get_logical_time(&self) -> u32 {
+        self.channel.get_logical_time()
+    }
+
+    /// Runs on each rank that is not early. Returns once all early ranks have pinned. The reports of
+    /// those stay here, so the coordinator can accept no pin before this rank has reported.
+    /// `announce_start` is called before any descendant may pin.
+    pub async fn wait_for_early_pins(
+        &mut self,
+        schedule: &PinSchedule,
+        tree: &Tree,
+        announce_start: impl FnOnce(),
+    ) -> Result<()> {
+        let (channel, rank) = (&self.channel, self.channel.rank());
+        for child in std::mem::take(&mut self.pending_children) {
+            if schedule.early_roots.contains(child) {
+                self.reports.push(channel.receive(child).await?);
+                continue;
+            }
+            if schedule.has_early_descendants(tree, child) {
+                channel.receive::<()>(child).await?;
+            }
+            self.pending_children.push(child);
+        }
+        if let Some(parent) = tree.get_parent(rank) {
+            if schedule.has_early_descendants(tree, rank) {
+                channel.send(parent, &());
+            }
+            channel.receive::<()>(parent).await?;
+        }
+        announce_start();
+        self.pending_children.iter().for_each(|&child| channel.send(child, &()));
+        Ok(())
+    }
 }
 
 #[derive(Default)]
@@ -54,16 +110,23 @@ impl PinConfirmation {
     pub async fn confirm_pins(
         &self,
         rank: &Rank,
-        channel: Communicator,
-        report: PinReport,
+        round: PinRound,
+        mut report: PinReport,
         fence: Option<CountedFence>,
     ) -> JobResult<()> {
-        let total = channel.reduce(&rank.control_tree, report, PinReport::merge).await?;
+        let PinRound { channel, reports, pending_children } = round;
+        reports.into_iter().for_each(|other| report.merge(other));
+        for child in pending_children {
+            report.merge(channel.receive(child).await?);
+        }
         *self.reported_pin.lock() = Some(ReportedPin { fence });
-        let release = total.map(|report| {
-            rank.emit_event(RootEvent::Pinned { report, logical_time: channel.get_logical_time() });
-        });
-        channel.broadcast(&rank.control_tree, release).await?;
+        let parent = rank.control_tree.get_parent(rank.id());
+        match parent {
+            Some(parent) => channel.send(parent, &report),
+            None => rank
+                .emit_event(RootEvent::Pinned { report, logical_time: channel.get_logical_time() }),
+        }
+        channel.broadcast(&rank.control_tree, parent.is_none().then_some(())).await?;
         *self.reported_pin.lock() = None;
         Ok(())
     }
@@ -73,10 +136,11 @@ impl PinConfirmation {
         self.reported_pin.lock().is_some()
     }
 
-    /// Keeps the fence of an aborted rank until the coordinator knows of the abort, or `lease` ends.
+    /// Keeps the fence of an aborted rank until the coordinator knows of the abort, or its lease ends.
     /// Until then the coordinator may accept the rows that the rank has already sent.
-    pub fn retain_fence(&self, node: &Arc<JobNode>, job: JobId, lease: Duration) {
+    pub fn retain_fence(&self, node: &Arc<JobNode>, job: JobId) {
         let Some(fence) = self.reported_pin.lock().take().and_then(|pin| pin.fence) else { return };
+        let Some(lease) = fence.lease else { return };
         let (reporter, expiry) = (node.clone(), tokio::time::sleep(lease));
         node.spawn_task(async move {
             if !deliver_report(&reporter, job.get_coordinator(), vec![job], Failure::DISCONNECTED)

@@ -1,6 +1,8 @@
 //! The life of one rank of a job.
 
 use std::collections::BTreeMap;
+use std::future::pending;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,17 +14,18 @@ use cutwise_operators::{LocalContext, Relation};
 use cutwise_runtime::trace::{
     MessageKey, record_answer, record_pin, record_receive, record_send, update_log,
 };
-use cutwise_runtime::{catch_panic, run_compute};
+use cutwise_runtime::{Stopwatch, catch_panic, run_compute};
 use cutwise_topology::Tree;
 use cutwise_trace::RankRecord;
 use cutwise_types::{NodeId, NodeSet, SqlState};
+use futures::future::maybe_done;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::dispatch::report_failure;
 use crate::liveness::wait_for_lost_host;
 use crate::outbox::{MeshOutbox, PIN_CHANNEL};
-use crate::pins::{CountedFence, PinConfirmation, PinReport};
+use crate::pins::{CountedFence, PinConfirmation, PinReport, PinRound};
 use crate::program_cache::NewDictionary;
 use crate::registry::RankEnd;
 use crate::requests::JobRequest;
@@ -63,8 +66,16 @@ pub(crate) enum Origin {
 }
 
 pub(crate) enum RootEvent {
-    Pinned { report: PinReport, logical_time: u32 },
-    Answered { rows: Relation, logical_time: u32 },
+    /// The early ranks have pinned, and the others pin after the start of the stopwatch.
+    EarlyPinned(Stopwatch),
+    Pinned {
+        report: PinReport,
+        logical_time: u32,
+    },
+    Answered {
+        rows: Relation,
+        logical_time: u32,
+    },
     Profiled(Bytes),
     Finished,
 }
@@ -228,14 +239,28 @@ impl RankTask {
             is_snapshot_committed: false,
             events,
         };
-        let (report, fence) = self.pin_fragments(&mut rank, overlay).await?;
+        let mut round = PinRound::new(communicator.open_channel(PIN_CHANNEL), &rank.control_tree);
+        let (tree, program_channel) =
+            (rank.control_tree.clone(), communicator.open_channel(PROGRAM_CHANNEL));
+        // The program is forwarded while the rank waits to pin. It may follow only after the pins.
+        let mut payload = pin!(maybe_done(receive_program(&program_channel, &tree, program)));
+        let pinning = self.pin_fragments(&mut rank, &mut round, overlay);
+        let (report, fence) = tokio::select! {
+            biased;
+            pinned = pinning => pinned?,
+            never = async { payload.as_mut().await; pending().await } => never,
+        };
+        let pin_time = round.get_logical_time();
         // The completion does not wait for the release, so it leaves with the rank's last rows.
         let complete_program = async {
-            let channel = communicator.open_channel(PROGRAM_CHANNEL);
-            if let Some(dictionary) = run_program(&rank, channel, program).await? {
+            payload.as_mut().await;
+            let payload = payload.as_mut().take_output().expect("the future has completed")?;
+            program_channel.advance_clock(pin_time);
+            if let Some(dictionary) = run_program(&rank, &program_channel, &payload).await? {
                 node.programs.record_receivers(dictionary, rank.control_tree.list_members());
             }
             let channel = communicator.open_channel(COMPLETION_CHANNEL);
+            channel.advance_clock(program_channel.get_logical_time());
             channel.receive_from_children::<()>(&rank.control_tree).await?;
             node.traces.close_record(&self.record, true);
             match rank.control_tree.get_parent(self.rank) {
@@ -244,8 +269,7 @@ impl RankTask {
             }
             Ok(())
         };
-        let pin_channel = communicator.open_channel(PIN_CHANNEL);
-        let confirm_pins = self.confirmation.confirm_pins(&rank, pin_channel, report, fence);
+        let confirm_pins = self.confirmation.confirm_pins(&rank, round, report, fence);
         tokio::try_join!(biased; confirm_pins, complete_program).map(drop)
     }
 
@@ -280,16 +304,26 @@ impl RankTask {
     async fn pin_fragments(
         &self,
         rank: &mut Rank,
+        round: &mut PinRound,
         overlay: Option<SnapshotOverlay>,
     ) -> JobResult<(PinReport, Option<CountedFence>)> {
         let (node, header) = (&self.node, &self.header);
+        let mut lease = None;
+        if let Some(schedule) = &header.pin_schedule {
+            let is_early = schedule.is_early(&rank.control_tree, self.rank);
+            if !is_early && !schedule.early_roots.is_empty() {
+                let announce_start = || rank.emit_event(RootEvent::EarlyPinned(Stopwatch::start()));
+                round.wait_for_early_pins(schedule, &rank.control_tree, announce_start).await?;
+            }
+            lease = Some(schedule.get_lease(is_early));
+        }
         if !header.homes.contains(self.rank) {
             return Ok((
                 PinReport { row_counts: vec![0; header.tables.len()], ..PinReport::default() },
                 None,
             ));
         }
-        let pin = record_pin(node.store.pin(self.rank, &header.tables, header.get_lease())).await;
+        let pin = record_pin(node.store.pin(self.rank, &header.tables, lease)).await;
         let pin = pin.map_err(|error| {
             if error.state == SqlState::UNAVAILABLE {
                 Failure::from(Fault::Unreadable(self.rank))
@@ -321,12 +355,15 @@ impl RankTask {
         update_log(|log, _| log.pinned_row_count = report.row_counts.iter().sum());
         rank.local.tables = tables;
         rank.is_snapshot_committed = overlay.is_none();
-        Ok((report, Some((pin.fence, node.fence_token.clone()))))
+        Ok((
+            report,
+            Some(CountedFence { _fence: pin.fence, _token: node.fence_token.clone(), lease }),
+        ))
     }
 
     fn abort_subtree(&self, may_unfence: bool) {
-        if let Some(lease) = self.header.get_lease().filter(|_| !may_unfence) {
-            self.confirmation.retain_fence(&self.node, self.job, lease);
+        if !may_unfence {
+            self.confirmation.retain_fence(&self.node, self.job);
         }
         self.node.mesh.cancel_flow(self.job.to_flow());
         if let Some((outbox, children)) = self.started_children.lock().take() {
@@ -335,21 +372,28 @@ impl RankTask {
     }
 }
 
-async fn run_program(
-    rank: &Rank,
-    channel: Communicator,
+async fn receive_program(
+    channel: &Communicator,
+    tree: &Tree,
     root_program: Option<oneshot::Receiver<Bytes>>,
-) -> JobResult<Option<NewDictionary>> {
+) -> JobResult<Bytes> {
     let payload = match root_program {
         Some(receiver) => Some(receiver.await.map_err(|_| Failure::DISCONNECTED)?),
         None => None,
     };
-    let payload = channel.broadcast_bytes(&rank.control_tree, payload).await?;
+    Ok(channel.broadcast_bytes(tree, payload).await?)
+}
+
+async fn run_program(
+    rank: &Rank,
+    channel: &Communicator,
+    payload: &Bytes,
+) -> JobResult<Option<NewDictionary>> {
     let fetch_dictionary =
         |digest| rank.node.mesh.fetch_from_neighbours(JobRequest::FetchDictionary(digest));
     let (program, dictionary) =
-        rank.node.programs.decompress_program(&payload, fetch_dictionary).await?;
+        rank.node.programs.decompress_program(payload, fetch_dictionary).await?;
     let runner = rank.node.runner.get().and_then(Weak::upgrade).ok_or(Failure::DISCONNECTED)?;
-    runner.run_program(program, rank, &channel).await?;
+    runner.run_program(program, rank, channel).await?;
     Ok(dictionary)
 }

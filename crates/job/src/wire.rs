@@ -1,7 +1,5 @@
 //! The messages of a job. The link handshake carries their format version.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use cutwise_collective::Message;
 use cutwise_transport::ProcessId;
@@ -10,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::CostClass;
 use crate::mesh_view::ReplicaHosts;
+use crate::pin_schedule::PinSchedule;
 
 /// Travels in the flow of its job, and may arrive more than once.
 #[derive(Serialize, Deserialize)]
@@ -51,7 +50,7 @@ pub(crate) struct Header {
     pub homes: NodeSet,
     pub tables: Vec<TableId>,
     /// `None` if the ranks need not fence.
-    pub lease_milliseconds: Option<u32>,
+    pub pin_schedule: Option<PinSchedule>,
     /// A rank that has not finished by then stops, which bounds the life of an orphan.
     pub timeout_seconds: u32,
     /// Whether the job is the first attempt of a query, which admission control counts.
@@ -64,10 +63,6 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    pub fn get_lease(&self) -> Option<Duration> {
-        self.lease_milliseconds.map(|milliseconds| Duration::from_millis(milliseconds.into()))
-    }
-
     /// Returns the node on which `rank` runs.
     pub fn get_host(&self, rank: NodeId) -> NodeId {
         self.hosts.iter().find(|(home, _)| *home == rank).map_or(rank, |(_, host)| *host)

@@ -17,9 +17,11 @@ mod scenario;
 mod soak;
 mod summary;
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::process::{Command, ExitCode, Stdio};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
@@ -43,24 +45,22 @@ struct Arguments {
     /// Instead of a scenario, pauses or kills this many nodes in turn, and bounds each query's time.
     #[arg(long, conflicts_with_all = ["seed_count", "schedule"])]
     soak_fault_count: Option<usize>,
+    /// Instead of a scenario, injects each kind of fault at this interval of each query's run.
+    #[arg(long, conflicts_with_all = ["seed_count", "schedule", "soak_fault_count"])]
+    sweep_step_ms: Option<NonZeroU64>,
 }
 
 fn main() -> std::io::Result<ExitCode> {
     match Arguments::parse() {
-        Arguments { first_seed, seed_count: 1, schedule, soak_fault_count } => {
-            run_seed(first_seed, schedule, soak_fault_count)
-        }
+        arguments @ Arguments { seed_count: 1, .. } => run_seed(arguments),
         Arguments { first_seed, seed_count, schedule, .. } => {
             run_seeds(first_seed..first_seed + seed_count, schedule)
         }
     }
 }
 
-fn run_seed(
-    seed: u64,
-    schedule: Option<Schedule>,
-    soak_fault_count: Option<usize>,
-) -> std::io::Result<ExitCode> {
+fn run_seed(arguments: Arguments) -> std::io::Result<ExitCode> {
+    let Arguments { first_seed: seed, schedule, soak_fault_count, sweep_step_ms, .. } = arguments;
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off")),
@@ -77,9 +77,12 @@ fn run_seed(
 
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
-    let outcome = match soak_fault_count {
-        Some(fault_count) => runtime.block_on(soak::run_soak(seed, fault_count)),
-        None => runtime
+    let outcome = match (soak_fault_count, sweep_step_ms) {
+        (_, Some(step_ms)) => {
+            runtime.block_on(soak::run_sweep(seed, Duration::from_millis(step_ms.get())))
+        }
+        (Some(fault_count), _) => runtime.block_on(soak::run_soak(seed, fault_count)),
+        _ => runtime
             .block_on(scenario::run_scenario(seed, schedule.unwrap_or(Schedule::from_seed(seed))))
             .map(|summary| serde_json::json!(summary).to_string()),
     };

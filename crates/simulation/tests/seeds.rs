@@ -72,6 +72,11 @@ fn each_planted_fault_is_caught() {
 }
 
 #[test]
+fn a_fault_at_any_instant_changes_no_answer_and_a_link_fault_costs_no_attempt() {
+    check_simulation("--sweep-step-ms=25");
+}
+
+#[test]
 fn no_query_hangs_after_pauses_and_kills() {
     check_simulation("--soak-fault-count=20");
 }

@@ -39,6 +39,7 @@ mod node_states;
 mod other_histories;
 mod outages;
 mod overload;
+mod pin_order;
 mod privileges;
 mod range_joins;
 mod readable_nodes;

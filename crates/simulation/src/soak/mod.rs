@@ -3,6 +3,8 @@
 //! The grid has no cut node, so every fragment stays readable. The writes change fragment versions
 //! and add shared join values, but change no answer.
 
+mod sweep;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::sweep::run_sweep;
 use crate::faults::{Backups, Fault, choose_node};
 use crate::orphans::check_no_orphans;
 
@@ -67,30 +70,7 @@ pub async fn run_soak(seed: u64, fault_count: usize) -> std::result::Result<Stri
         () = soak.submit_statements(ChaCha8Rng::seed_from_u64(!seed), &mut statements) => {}
     }
     statements.join_all().await;
-    let orphans = check_no_orphans(&soak.cluster, &soak.topology.list_nodes()).await;
-
-    let Observations { mut latencies, operator_counts, mut violations, .. } =
-        std::mem::take(&mut *soak.observations.lock());
-    violations.extend(orphans.err());
-    let unused_kinds = OPERATOR_KINDS.iter().filter(|&kind| !operator_counts.contains_key(kind));
-    violations.extend(unused_kinds.map(|kind| format!("no plan had a {kind}")));
-    latencies.sort();
-    let [p50, p99, max] = [50, 99, 100].map(|percent| {
-        latencies
-            .get(latencies.len().saturating_sub(1) * percent / 100)
-            .copied()
-            .unwrap_or_default()
-    });
-    let summary = format!(
-        "{fault_count} faults, {} queries: p50 {p50:?}, p99 {p99:?}, max {max:?}; {operator_counts:?}",
-        latencies.len()
-    );
-    match violations.first() {
-        None => Ok(summary),
-        Some(first) => {
-            Err(format!("{summary}\n{} violations; the first: {first}", violations.len()))
-        }
-    }
+    soak.summarize_observations(fault_count).await
 }
 
 impl Soak {
@@ -123,6 +103,37 @@ impl Soak {
             expected_answers.push(fetch_sorted_rows(&cluster, NodeId(0), &text).await?);
         }
         Ok(Self { cluster, topology, expected_answers, observations: Mutex::default() })
+    }
+
+    async fn summarize_observations(
+        &self,
+        fault_count: usize,
+    ) -> std::result::Result<String, String> {
+        let orphans = check_no_orphans(&self.cluster, &self.topology.list_nodes()).await;
+
+        let Observations { mut latencies, operator_counts, mut violations, .. } =
+            std::mem::take(&mut *self.observations.lock());
+        violations.extend(orphans.err());
+        let unused_kinds =
+            OPERATOR_KINDS.iter().filter(|&kind| !operator_counts.contains_key(kind));
+        violations.extend(unused_kinds.map(|kind| format!("no plan had a {kind}")));
+        latencies.sort();
+        let [p50, p99, max] = [50, 99, 100].map(|percent| {
+            latencies
+                .get(latencies.len().saturating_sub(1) * percent / 100)
+                .copied()
+                .unwrap_or_default()
+        });
+        let summary = format!(
+            "{fault_count} faults, {} queries: p50 {p50:?}, p99 {p99:?}, max {max:?}; {operator_counts:?}",
+            latencies.len()
+        );
+        match violations.first() {
+            None => Ok(summary),
+            Some(first) => {
+                Err(format!("{summary}\n{} violations; the first: {first}", violations.len()))
+            }
+        }
     }
 
     async fn inject_faults(
@@ -204,10 +215,7 @@ impl Soak {
         let (fault_epoch, start_time) = (self.get_fault_epoch(node), Instant::now());
         let process = self.cluster.get_node(node).filter(|_| fault_epoch.is_multiple_of(2));
         let Some(process) = process else { return };
-        let setting = perturbation_seed.map(|seed| {
-            format!("SET cutwise.content_cache = 'all'; SET cutwise.perturbation_seed = {seed}; ")
-        });
-        let text = setting.unwrap_or_default() + QUERIES[query_index];
+        let text = format_query(query_index, perturbation_seed);
         let result = fetch_sorted_rows(&self.cluster, node, &text).await;
         let (latency, is_required) =
             (start_time.elapsed(), self.get_fault_epoch(node) == fault_epoch);
@@ -234,6 +242,13 @@ impl Soak {
             });
         }
     }
+}
+
+fn format_query(query_index: usize, perturbation_seed: Option<u32>) -> String {
+    let setting = perturbation_seed.map(|seed| {
+        format!("SET cutwise.content_cache = 'all'; SET cutwise.perturbation_seed = {seed}; ")
+    });
+    setting.unwrap_or_default() + QUERIES[query_index]
 }
 
 async fn fetch_sorted_rows(cluster: &TestCluster, node: NodeId, text: &str) -> Result<Vec<String>> {
