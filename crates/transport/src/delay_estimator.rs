@@ -75,8 +75,15 @@ impl DelayEstimator {
         Heartbeat { timestamp: self.get_timestamp(now).to_le_bytes(), echo }
     }
 
-    /// `latency` is the one-way delay that the link should have.
-    pub fn handle_heartbeat(&mut self, heartbeat: Heartbeat, latency: Duration, now: Instant) {
+    /// `latency` is the one-way delay that the link should have. If the link `is_busy`, its queues vary
+    /// the delay, and the rate estimator measures it instead.
+    pub fn handle_heartbeat(
+        &mut self,
+        heartbeat: Heartbeat,
+        latency: Duration,
+        is_busy: bool,
+        now: Instant,
+    ) {
         self.received_timestamp = Some((u16::from_le_bytes(heartbeat.timestamp), now));
         let Some(echo) = heartbeat.echo.map(u16::from_le_bytes) else { return };
         // Rounding, or a faster clock at the other end, can make a short round trip negative.
@@ -87,7 +94,9 @@ impl DelayEstimator {
         self.recent_samples.push_front(sample);
         let is_stall = self.recent_samples.iter().any(|other| sample > other + MIN_STALL_SECONDS);
         self.extra_seconds += SAMPLE_WEIGHT * (sample - self.extra_seconds);
-        self.stall_share += SAMPLE_WEIGHT * (f64::from(u8::from(is_stall)) - self.stall_share);
+        if !(is_busy && is_stall) {
+            self.stall_share += SAMPLE_WEIGHT * (f64::from(u8::from(is_stall)) - self.stall_share);
+        }
     }
 
     pub fn record_failure(&mut self) {

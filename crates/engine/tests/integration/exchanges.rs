@@ -365,6 +365,34 @@ async fn a_repeated_transfer_sends_only_its_changed_chunks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn merged_chunks_do_not_depend_on_arrival_times() {
+    let topology = Topology::from_pairs(5, &[(0, 1), (1, 2), (1, 3), (1, 4)]).unwrap();
+    let schema = "CREATE TABLE uses (part BIGINT, amount BIGINT)";
+    let cluster = TestCluster::start(topology, schema, 1).await.unwrap();
+    for node in 2..5 {
+        let insert = format!(
+            "INSERT INTO uses SELECT i * {node}, i * i * i % 1000003 FROM generate_series(1::bigint, 30000) AS i"
+        );
+        cluster.run_sql(NodeId(node), &insert).await.unwrap();
+    }
+    sleep(Duration::from_secs(20)).await;
+    let measure_merged_bytes = async || {
+        let count_bytes =
+            || cluster.get_node(NodeId(1)).unwrap().mesh.list_link_statistics()[0].sent_bytes;
+        let start_bytes = count_bytes();
+        let query =
+            "SET cutwise.placement_search = off; SELECT part + 1, sum(amount) FROM uses GROUP BY 1";
+        cluster.run_sql(COORDINATOR, query).await.unwrap();
+        count_bytes() - start_bytes
+    };
+    let first_bytes = measure_merged_bytes().await;
+    cluster.network.add_delay(NodeId(3), NodeId(1), Duration::from_millis(40));
+    let second_bytes = measure_merged_bytes().await;
+    println!("{second_bytes} of {first_bytes} bytes");
+    assert!(second_bytes < first_bytes / 4, "{second_bytes} of {first_bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stage_output_is_patched_after_an_insert_and_computed_again_after_a_delete() {
     let pair = Pair::start().await;
     let query = "SELECT amount % 5, count(*), sum(amount), min(part) FROM uses GROUP BY 1";

@@ -191,21 +191,22 @@ async fn waiting_query_is_bound_again_only_for_the_views_that_it_reads() {
 /// The coordinator may have the rank's pin and rows, and may not know yet that the rank has stopped.
 #[tokio::test(start_paused = true)]
 async fn rank_that_loses_its_parent_fences_until_the_coordinator_knows() {
-    let writer = NodeId(1);
-    for is_coordinator_reachable in [true, false] {
-        let cluster = start_clique(6).await;
-        let candidates = cluster.genesis.get_candidates(writer);
-        let mut others = (2..6).rev().map(NodeId).filter(|node| !candidates.contains(node));
-        let (slow_node, coordinator) = others.next().zip(others.next()).unwrap();
-        check_script(&cluster, "0: SELECT count(*) FROM small => [6]").await;
+    let [coordinator, parent, writer, slow_node] = [0, 1, 2, 6].map(NodeId);
+    // The lease is at least 1 s, and the write starts 100 ms after the query.
+    for (is_coordinator_reachable, expected_ms) in [(true, 0..300), (false, 900..1500)] {
+        let topology = Topology::generate(cutwise_topology::TopologyKind::Ring, 8, 1).unwrap();
+        let cluster =
+            TestCluster::start(topology, "CREATE TABLE small (n INTEGER)", 1).await.unwrap();
+        check_script(&cluster, "0: SELECT count(*) FROM small => [0]").await;
         sleep(Duration::from_secs(5)).await;
         cluster.get_pause_switch(slow_node).set_paused(true);
         let write = async {
             sleep(Duration::from_millis(100)).await;
+            assert_eq!(cluster.get_node(writer).unwrap().executor.count_fences(), 1);
             cluster.get_pause_switch(coordinator).set_paused(!is_coordinator_reachable);
-            cluster.network.reset_link(coordinator, writer);
+            cluster.crash_node(parent);
             let start_time = Instant::now();
-            check_script(&cluster, "1: INSERT INTO small VALUES (10) => INSERT 0 1").await;
+            check_script(&cluster, "2: INSERT INTO small VALUES (10) => INSERT 0 1").await;
             start_time.elapsed()
         };
         let query = cluster.run_sql(coordinator, "SELECT count(*) FROM small");
@@ -214,7 +215,7 @@ async fn rank_that_loses_its_parent_fences_until_the_coordinator_knows() {
             latency = write => latency,
             _ = query => panic!("the query ended without the slow node"),
         };
-        assert_eq!(latency < Duration::from_secs(1), is_coordinator_reachable, "{latency:?}");
+        assert!(expected_ms.contains(&latency.as_millis()), "{latency:?}");
     }
 }
 

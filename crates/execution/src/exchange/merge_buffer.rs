@@ -54,6 +54,20 @@ impl<'a> MergeBuffer<'a> {
         Ok(())
     }
 
+    pub fn count_unfinished_inputs(&self) -> usize {
+        self.last_keys.len()
+    }
+
+    /// Returns the unfinished input without whose next rows no further key is complete.
+    pub fn find_lagging_input(&self) -> Option<NodeId> {
+        let lagging_input =
+            self.last_keys.iter().min_by(|(_, left), (_, right)| match (left, right) {
+                (Some(left), Some(right)) => compare_keys(self.keys, left, right),
+                _ => left.is_some().cmp(&right.is_some()),
+            });
+        lagging_input.map(|(&input, _)| input)
+    }
+
     /// Removes and returns the rows whose keys are complete.
     pub fn take_complete_rows(&mut self) -> Vec<Batch> {
         let last_keys: Option<Vec<&Vec<Value>>> =

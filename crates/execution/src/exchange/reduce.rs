@@ -6,6 +6,8 @@
 //! Rows that need not meet are streamed: the near senders' rows then cross the root's links while
 //! the far senders are still receiving the plan.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use bytes::Bytes;
 use cutwise_algebra::Combine;
 use cutwise_collective::{Communicator, FlowControl};
@@ -359,16 +361,30 @@ impl Stripe<'_> {
         let mut complete_rows = Vec::new();
         let mut reservation = self.run.interpreter.rank.local.reserve_memory(0)?;
         let mut unsent_chunk_count = 0;
-        while !self.pending_children.is_empty() {
+        let mut arrived_chunks: BTreeMap<NodeId, VecDeque<(Bytes, bool)>> = BTreeMap::new();
+        let mut arrived_bytes = 0;
+        // The keys decide whose chunk is next, so the chunks that leave do not depend on arrival times,
+        // and the message cache recognizes them in a later attempt.
+        while let Some(child) = buffer.find_lagging_input() {
             // One output for one chunk of each child keeps chunks from shrinking toward the root.
-            if unsent_chunk_count >= self.pending_children.len() && !complete_rows.is_empty() {
+            if unsent_chunk_count >= buffer.count_unfinished_inputs() && !complete_rows.is_empty() {
                 self.send_batches(parent, std::mem::take(&mut complete_rows)).await?;
                 unsent_chunk_count = 0;
             }
-            let (child, rows, is_last) = self.receive_chunk().await?;
+            // Every child gets its credit at once, because it may be holding up another tree.
+            let (rows, is_last) = loop {
+                if let Some(chunk) = arrived_chunks.entry(child).or_default().pop_front() {
+                    break chunk;
+                }
+                let (sender, rows, is_last) = self.receive_chunk().await?;
+                arrived_bytes += rows.len();
+                reservation.resize(buffer.byte_count + arrived_bytes)?;
+                arrived_chunks.entry(sender).or_default().push_back((rows, is_last));
+            };
+            arrived_bytes -= rows.len();
             buffer.push_run(child, decode_rows(&rows, self.run.fields.len())?, is_last)?;
             complete_rows.extend(buffer.take_complete_rows());
-            reservation.resize(buffer.byte_count)?;
+            reservation.resize(buffer.byte_count + arrived_bytes)?;
             unsent_chunk_count += 1;
         }
         complete_rows.extend(buffer.take_complete_rows());

@@ -176,9 +176,12 @@ impl Soak {
             sleep(Duration::from_millis(random.random_range(0..400))).await;
             let (soak, node) = (self.clone(), choose_node(&mut random, &nodes));
             let query_index = random.random_range(0..QUERIES.len());
-            let perturbation_seed = random.random_bool(0.5).then(|| random.random());
-            statements
-                .spawn(async move { soak.check_query(node, query_index, perturbation_seed).await });
+            let settings = if random.random_bool(0.5) {
+                format_perturbation(random.random())
+            } else {
+                String::new()
+            };
+            statements.spawn(async move { soak.check_query(node, query_index, &settings).await });
 
             let part = random.random_range(1..=2700) * 7919;
             let (node, write) = match random.random_range(0..3) {
@@ -211,11 +214,11 @@ impl Soak {
     }
 
     /// A query may be slow or fail only if its own node has a fault.
-    async fn check_query(&self, node: NodeId, query_index: usize, perturbation_seed: Option<u32>) {
+    async fn check_query(&self, node: NodeId, query_index: usize, settings: &str) {
         let (fault_epoch, start_time) = (self.get_fault_epoch(node), Instant::now());
         let process = self.cluster.get_node(node).filter(|_| fault_epoch.is_multiple_of(2));
         let Some(process) = process else { return };
-        let text = format_query(query_index, perturbation_seed);
+        let text = format!("{settings}{}", QUERIES[query_index]);
         let result = fetch_sorted_rows(&self.cluster, node, &text).await;
         let (latency, is_required) =
             (start_time.elapsed(), self.get_fault_epoch(node) == fault_epoch);
@@ -244,11 +247,8 @@ impl Soak {
     }
 }
 
-fn format_query(query_index: usize, perturbation_seed: Option<u32>) -> String {
-    let setting = perturbation_seed.map(|seed| {
-        format!("SET cutwise.content_cache = 'all'; SET cutwise.perturbation_seed = {seed}; ")
-    });
-    setting.unwrap_or_default() + QUERIES[query_index]
+fn format_perturbation(seed: u32) -> String {
+    format!("SET cutwise.content_cache = 'all'; SET cutwise.perturbation_seed = {seed}; ")
 }
 
 async fn fetch_sorted_rows(cluster: &TestCluster, node: NodeId, text: &str) -> Result<Vec<String>> {

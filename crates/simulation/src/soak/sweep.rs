@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{QUERIES, RECOVERY_TIMEOUT, Soak, format_query};
+use super::{QUERIES, RECOVERY_TIMEOUT, Soak, format_perturbation};
 use crate::faults::{Backups, Fault, choose_node};
 
 /// Longer than the detection of a silent link.
@@ -36,9 +36,11 @@ pub async fn run_sweep(seed: u64, step: Duration) -> Result<String, String> {
         [[FaultKind::LinkReset, FaultKind::SilentLink], [FaultKind::Restart, FaultKind::PowerLoss]]
     {
         for query_index in 0..QUERIES.len() {
-            for perturbation_seed in [None, Some(random.random())] {
+            for settings in
+                ["", "SET cutwise.eager_setup = on; ", &format_perturbation(random.random())]
+            {
                 let node = choose_node(&mut random, &soak.topology.list_nodes());
-                let query = SweptQuery { soak: &soak, node, query_index, perturbation_seed };
+                let query = SweptQuery { soak: &soak, node, query_index, settings };
                 let duration = query.measure_duration().await;
                 let offsets =
                     (0..).map(|index| step * index).take_while(|&offset| offset < duration);
@@ -56,12 +58,12 @@ struct SweptQuery<'a> {
     soak: &'a Soak,
     node: NodeId,
     query_index: usize,
-    perturbation_seed: Option<u32>,
+    settings: &'a str,
 }
 
 impl SweptQuery<'_> {
     async fn check_answer(&self) {
-        self.soak.check_query(self.node, self.query_index, self.perturbation_seed).await;
+        self.soak.check_query(self.node, self.query_index, self.settings).await;
     }
 
     /// Times a second run, because the first may build an index.
@@ -91,10 +93,8 @@ impl SweptQuery<'_> {
             FaultKind::Restart => Fault::Kill(NodeSet::single(target)),
             FaultKind::PowerLoss => Fault::PowerLoss(NodeSet::single(target)),
         };
-        let description = format!(
-            "{fault:?} after {offset:?} of {}",
-            format_query(self.query_index, self.perturbation_seed)
-        );
+        let description =
+            format!("{fault:?} after {offset:?} of {}{}", self.settings, QUERIES[self.query_index]);
         let inject_fault = async {
             sleep(offset).await;
             tracing::info!("FAULT {description}");

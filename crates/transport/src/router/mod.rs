@@ -208,8 +208,17 @@ impl Router {
         match self.reassembler.add_frame(source, frame, now) {
             Reassembly::Complete(Envelope::LinkState(heartbeat), payload) => {
                 if let Some(heartbeat) = heartbeat {
+                    let state = self.database.get_state();
+                    let load = state
+                        .get_load(self.node, neighbour)
+                        .max(state.get_load(neighbour, self.node));
                     let link = self.get_link(neighbour);
-                    link.delay.handle_heartbeat(heartbeat, link.parameters.latency, now);
+                    link.delay.handle_heartbeat(
+                        heartbeat,
+                        link.parameters.latency,
+                        load >= 0.5,
+                        now,
+                    );
                 }
                 self.handle_advertisements(neighbour, &payload, now)?;
             }
