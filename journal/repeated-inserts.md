@@ -42,3 +42,11 @@ address, or with another value, such as an explicit `now()`. So it is if the fir
 to two neighbours, just as one of those fails, count as one; the notice says so.
 
 The tests are in `crates/engine/tests/integration/repeated_inserts.rs`.
+
+## What an independent test found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A client's own row was skipped because another role had stored an equal one 45 s after the client's last write | The announcement did not expire while only the link was down | It is kept only while the home is unreachable |
+| A new reading with an explicit, different time was skipped | Every date or time column with a default was ignored | Only a value that is the statement's default is |
+| A repetition was stored twice if the link had failed before the home | An announcement that came by another path cleared the mark of the lost link | It keeps the mark |

@@ -27,8 +27,8 @@ const MAX_ROUTED_ROW_COUNT: usize = 4096;
 
 impl Session {
     pub(crate) async fn execute_insert(&mut self, insert: Insert) -> Result<StatementResult> {
-        let Insert { table, source, home: target, on_conflict, returning } = insert;
-        let earlier_rows = self.find_earlier_rows(&table, target).await;
+        let Insert { table, source, home: target, default_times, on_conflict, returning } = insert;
+        let earlier_rows = self.find_earlier_rows(&table, target, &default_times).await;
         if target == InsertHome::Connected
             && earlier_rows.is_empty()
             && on_conflict.is_none()
@@ -148,7 +148,8 @@ impl Session {
                 None if let InsertHome::Fixed(home) = copy.home => Some(home),
                 None => Some(self.node.get_id()),
             };
-            let earlier_rows = self.find_earlier_rows(&copy.table, copy.home).await;
+            let earlier_rows =
+                self.find_earlier_rows(&copy.table, copy.home, &copy.default_row).await;
             let rows = self.remove_repeated_rows(&earlier_rows, rows, false).await?;
             match home {
                 Some(home) if self.select_home(&copy.table, home)? => {

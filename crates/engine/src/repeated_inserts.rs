@@ -14,8 +14,8 @@ use cutwise_runtime::{check_cancellation, decode_message, encode_message, run_co
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::{HOME_COLUMN_NAME, InsertHome};
 use cutwise_storage::{create_duplicate_key_error, find_rows_by_key};
-use cutwise_transport::{Class, MeshEvent, Service};
-use cutwise_types::{Batch, NodeId, Result, TableId, TableSchema, compare_rows};
+use cutwise_transport::{Class, LinkState, MeshEvent, Service};
+use cutwise_types::{Batch, NodeId, Result, TableId, TableSchema, Value};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -27,7 +27,7 @@ use crate::{Node, Session};
 
 /// A home announces a writer of a table at most this often.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
-/// After this long with a working link, a client has the outcome of an announced write.
+/// After this long with a reachable home, a client has the outcome of an announced write.
 const RETENTION: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -56,7 +56,7 @@ struct Announcement {
     min_row_id: u64,
     /// The `min_row_id` that follows from the latest message alone.
     latest_row_id: u64,
-    /// `None` while the link to the home is down.
+    /// `None` while the home is unreachable. A reachable one stores the rows of other clients, too.
     expiry_time: Option<Instant>,
     has_lost_link: bool,
     /// Whether the replica was asked for the entries that only the other candidate has.
@@ -76,7 +76,7 @@ impl RecentWriters {
         self.received.lock().retain(|_, entry| entry.expiry_time.is_none_or(|time| time > now));
     }
 
-    fn record_writer(&self, home: NodeId, writer: Writer, row_id: u64) {
+    fn record_writer(&self, home: NodeId, writer: Writer, row_id: u64, is_link_up: bool) {
         self.remove_expired();
         let mut received = self.received.lock();
         // A write that preceded this message may still be in progress.
@@ -85,7 +85,7 @@ impl RecentWriters {
             min_row_id: earlier.map_or(row_id, |earlier| earlier.latest_row_id.min(row_id)),
             latest_row_id: row_id,
             expiry_time: Some(Instant::now() + RETENTION),
-            has_lost_link: false,
+            has_lost_link: !is_link_up,
             is_merged: false,
         };
         received.insert((home, writer), announcement);
@@ -98,8 +98,15 @@ impl RecentWriters {
             self.sent.lock().clear();
         }
         for (_, entry) in self.received.lock().iter_mut().filter(|((node, _), _)| *node == home) {
-            entry.expiry_time = is_up.then(|| Instant::now() + RETENTION);
             entry.has_lost_link |= !is_up;
+        }
+    }
+
+    fn record_reachability(&self, link_state: &LinkState) {
+        self.remove_expired();
+        for ((home, _), entry) in self.received.lock().iter_mut() {
+            let expiry_time = entry.expiry_time.unwrap_or_else(|| Instant::now() + RETENTION);
+            entry.expiry_time = link_state.is_reachable(*home).then_some(expiry_time);
         }
     }
 }
@@ -107,21 +114,24 @@ impl RecentWriters {
 pub async fn record_recent_writers(node: Node) {
     let mut messages = node.mesh.subscribe(Service::RECENT_WRITERS);
     let (mut events, writers) = (node.mesh.subscribe_events(), &node.recent_writers);
+    let mut link_states = node.mesh.watch_link_state();
     loop {
         tokio::select! {
-            biased;
-            Some(message) = messages.recv() => {
-                if let Ok((writer, row_id)) = decode_message(&message.payload) {
-                    writers.record_writer(message.source, writer, row_id);
+                    biased;
+                    Some(message) = messages.recv() => {
+                        if let Ok((writer, row_id)) = decode_message(&message.payload) {
+                            let is_link_up = node.mesh.is_neighbour_up(message.source);
+        writers.record_writer(message.source, writer, row_id, is_link_up);
+                        }
+                    }
+                    Some(event) = events.recv() => match event {
+                        MeshEvent::LinkUp { neighbour } => writers.record_link_state(neighbour, true),
+                        MeshEvent::LinkDown { neighbour } => writers.record_link_state(neighbour, false),
+                        _ => {}
+                    },
+                    Ok(()) = link_states.changed() => writers.record_reachability(&node.mesh.get_link_state()),
+                    else => return,
                 }
-            }
-            Some(event) = events.recv() => match event {
-                MeshEvent::LinkUp { neighbour } => writers.record_link_state(neighbour, true),
-                MeshEvent::LinkDown { neighbour } => writers.record_link_state(neighbour, false),
-                _ => {}
-            },
-            else => return,
-        }
     }
 }
 
@@ -130,6 +140,8 @@ pub struct EarlierRows {
     table: Arc<TableSchema>,
     home: NodeId,
     min_row_id: u64,
+    /// By column, the value that the statement gives a date or time that it leaves out.
+    default_times: Vec<Value>,
 }
 
 impl EarlierRows {
@@ -137,19 +149,30 @@ impl EarlierRows {
     async fn find_rows(&self, snapshot: TableSnapshot, rows: &Batch) -> Result<Vec<bool>> {
         let (table, rows) = (self.table.clone(), rows.clone());
         let snapshot = snapshot.select_rows_from(self.min_row_id);
+        let default_times = self.default_times.clone();
         run_compute(move || {
             let keys = rows.select_columns(&table.primary_key);
-            // A default such as `now()` differs in a repetition.
-            let compared_columns = Vec::from_iter((0..table.columns.len()).filter(|&index| {
-                let column = &table.columns[index];
-                !(column.is_dropped()
-                    || column.default_sql.is_some() && column.data_type.is_datetime())
-            }));
+            let compared_columns = Vec::from_iter(
+                (0..table.columns.len()).filter(|&index| !table.columns[index].is_dropped()),
+            );
+            // A default such as `now()` is later in a repetition.
+            let is_repeated_value = |((&index, stored), value): ((&usize, Value), Value)| {
+                let is_default_time = table.columns[index].data_type.is_datetime()
+                    && !value.is_null()
+                    && default_times.get(index) == Some(&value);
+                stored.compare(&value).is_eq() || is_default_time && stored.compare(&value).is_lt()
+            };
             let values = rows.select_columns(&compared_columns);
             let is_identical = |(row, id): (usize, Option<u64>)| {
                 check_cancellation()?;
                 let stored = id.map(|id| read_row(&snapshot, id, &compared_columns)).transpose()?;
-                Ok(stored.is_some_and(|stored| compare_rows(&stored, &values.get_row(row)).is_eq()))
+                Ok(stored.is_some_and(|stored| {
+                    compared_columns
+                        .iter()
+                        .zip(stored)
+                        .zip(values.get_row(row))
+                        .all(is_repeated_value)
+                }))
             };
             let ids = find_rows_by_key(&snapshot, &table.primary_key, &keys)?;
             ids.into_iter().enumerate().map(is_identical).collect()
@@ -189,6 +212,7 @@ impl Session {
         &mut self,
         table: &Arc<TableSchema>,
         target: InsertHome,
+        default_times: &[Value],
     ) -> Vec<EarlierRows> {
         if target != InsertHome::Connected
             || table.primary_key.is_empty()
@@ -209,7 +233,12 @@ impl Session {
             let (home, is_same_machine) = (key.0, get_host(key.0) == get_host(node.get_id()));
             if entry.has_lost_link && writer.may_continue(&key.1, is_same_machine) {
                 let min_row_id = entry.min_row_id;
-                earlier_rows.push(EarlierRows { table: table.clone(), home, min_row_id });
+                earlier_rows.push(EarlierRows {
+                    table: table.clone(),
+                    home,
+                    min_row_id,
+                    default_times: default_times.to_vec(),
+                });
                 unmerged_keys.extend((!entry.is_merged).then(|| key.clone()));
             }
         }

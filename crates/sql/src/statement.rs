@@ -192,6 +192,8 @@ pub struct Insert {
     /// list is a `Plan::Values`.
     pub source: Plan,
     pub home: InsertHome,
+    /// For each column, its default in this statement if that is a date or time, and otherwise NULL.
+    pub default_times: Vec<Value>,
     pub on_conflict: Option<OnConflict>,
     pub returning: Option<Returning>,
 }

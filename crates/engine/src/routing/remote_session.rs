@@ -81,6 +81,7 @@ impl Session {
                     table,
                     source,
                     home: InsertHome::Fixed(self.node.get_id()),
+                    default_times: Vec::new(),
                     on_conflict,
                     returning,
                 })

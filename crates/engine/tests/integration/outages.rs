@@ -194,7 +194,8 @@ async fn rank_that_loses_its_parent_fences_until_the_coordinator_knows() {
     let [coordinator, parent, writer, slow_node] = [0, 1, 2, 6].map(NodeId);
     // The lease is at least 1 s, and the write starts 100 ms after the query.
     for (is_coordinator_reachable, expected_ms) in [(true, 0..300), (false, 900..1500)] {
-        let topology = Topology::generate(cutwise_topology::TopologyKind::Ring, 8, 1).unwrap();
+        let ring = (0..6).map(|node| (node, (node + 1) % 6));
+        let topology = Topology::from_pairs(7, &Vec::from_iter(ring.chain([(0, 6)]))).unwrap();
         let cluster =
             TestCluster::start(topology, "CREATE TABLE small (n INTEGER)", 1).await.unwrap();
         check_script(&cluster, "0: SELECT count(*) FROM small => [0]").await;

@@ -86,6 +86,34 @@ async fn every_form_of_insertion_recognizes_a_repeated_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn row_with_another_explicit_time_is_no_repetition() {
+    let cluster = start_ring().await;
+    crash_after_insert(&cluster).await;
+    let script = "
+        1: INSERT INTO readings VALUES (1, 100, DEFAULT) ON CONFLICT DO NOTHING => INSERT 0 0
+        1: INSERT INTO readings VALUES (1, 100, '2999-01-01') => INSERT 0 1";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn announcement_expires_beside_a_dead_link_and_counts_once_the_home_dies() {
+    for (is_home_killed, expected_tag) in [(false, "INSERT 0 1"), (true, "INSERT 0 0")] {
+        let triangle = Topology::from_pairs(3, &[(0, 1), (1, 2), (0, 2)]).unwrap();
+        let cluster = TestCluster::start(triangle, SCHEMA, 1).await.unwrap();
+        sleep(3 * SECOND).await;
+        cluster.run_sql(NodeId(0), "INSERT INTO readings VALUES (0, 0)").await.unwrap();
+        cluster.network.set_blocked(NodeId(0), NodeId(1), true);
+        sleep(10 * SECOND).await;
+        cluster.run_sql(NodeId(0), INSERT).await.unwrap();
+        if is_home_killed {
+            cluster.crash_node(NodeId(0));
+        }
+        sleep(45 * SECOND).await;
+        assert_eq!(cluster.run_sql(NodeId(1), INSERT).await.unwrap().tag, expected_tag);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn row_that_is_no_repetition_is_stored_beside_a_dead_home() {
     let cluster = start_ring().await;
     let script = "

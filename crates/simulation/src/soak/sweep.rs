@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{QUERIES, RECOVERY_TIMEOUT, Soak, format_perturbation};
 use crate::faults::{Backups, Fault, choose_node};
 
+/// Without a directory, the groups of a tiny table also go to their owners.
+const INDEXED_SETTINGS: &str = "SET cutwise.eager_setup = on; SET cutwise.key_directory = off; ";
 /// Longer than the detection of a silent link.
 const OUTAGE_TIME: Duration = Duration::from_secs(3);
 /// Lets a repaired link reconnect.
@@ -36,9 +38,7 @@ pub async fn run_sweep(seed: u64, step: Duration) -> Result<String, String> {
         [[FaultKind::LinkReset, FaultKind::SilentLink], [FaultKind::Restart, FaultKind::PowerLoss]]
     {
         for query_index in 0..QUERIES.len() {
-            for settings in
-                ["", "SET cutwise.eager_setup = on; ", &format_perturbation(random.random())]
-            {
+            for settings in ["", INDEXED_SETTINGS, &format_perturbation(random.random())] {
                 let node = choose_node(&mut random, &soak.topology.list_nodes());
                 let query = SweptQuery { soak: &soak, node, query_index, settings };
                 let duration = query.measure_duration().await;

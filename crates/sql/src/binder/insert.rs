@@ -82,7 +82,14 @@ impl Binder<'_> {
             source = self.factory.sort_result(source);
         }
         let source = self.finish_plan(source)?;
-        Ok(Insert { table, source, home, on_conflict, returning })
+        let evaluate_default = |column: &ColumnSchema| {
+            let default = column.data_type.is_datetime().then(|| self.bind_default(column));
+            default
+                .and_then(|default| evaluate_constant(&default.ok()?).ok())
+                .unwrap_or(Value::Null)
+        };
+        let default_times = table.columns.iter().map(evaluate_default).collect();
+        Ok(Insert { table, source, home, default_times, on_conflict, returning })
     }
 
     /// A key is unique only within a fragment, so the row to update could be on another home.
