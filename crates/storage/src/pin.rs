@@ -42,6 +42,9 @@ pub fn compute_max_lease(topology: &Topology) -> Duration {
     let periphery = graph.get_nodes().first().and_then(find_farthest);
     let diameter_seconds =
         periphery.and_then(|(node, _)| find_farthest(node)).map_or(0.0, |end| end.1);
+    // A slow link that no shortest path uses carries the pins once the others have failed.
+    let link_latencies = topology.get_links().iter().map(|link| link.latency.as_secs_f32());
+    let diameter_seconds = link_latencies.fold(diameter_seconds, f32::max);
     BASE_LEASE
         + LEASE_PER_NODE * topology.get_node_count() as u32
         + Duration::from_secs_f32(diameter_seconds * LEASE_PER_DIAMETER)

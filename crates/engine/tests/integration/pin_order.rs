@@ -73,6 +73,25 @@ async fn a_snapshot_with_an_early_pin_keeps_the_order_of_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_longest_lease_covers_backup_links() {
+    // Nodes 3 and 4 each have a fast link to node 0 and a satellite link to another node.
+    let pairs = [(0, 1), (1, 2), (2, 0), (0, 3), (0, 4), (1, 3), (2, 4)];
+    let mut file = Topology::from_pairs(5, &pairs).unwrap().to_file();
+    for link in &mut file.links {
+        let mut ends = [link.source.as_str(), link.target.as_str()];
+        ends.sort_unstable();
+        if matches!(ends, ["s001", "s003"] | ["s002", "s004"]) {
+            link.latency_ms = 600.0;
+        }
+    }
+    let cluster = TestCluster::start(file.build_topology().unwrap(), SCHEMA, 1).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    (3..5).for_each(|node| cluster.network.set_blocked(NodeId(0), NodeId(node), true));
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.run_sql(NodeId(3), COUNT).await.unwrap().format_rows(), ["0"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_fences_of_a_dead_coordinator_end_within_a_short_lease() {
     let topology = Topology::generate(TopologyKind::Grid, 25, 1).unwrap();
     let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();

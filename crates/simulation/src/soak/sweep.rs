@@ -11,11 +11,11 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{QUERIES, RECOVERY_TIMEOUT, Soak, format_perturbation};
+use super::{OPERATOR_KINDS, QUERIES, RECOVERY_TIMEOUT, Soak, format_perturbation};
 use crate::faults::{Backups, Fault, choose_node};
 
-/// Without a directory, the groups of a tiny table also go to their owners.
-const INDEXED_SETTINGS: &str = "SET cutwise.eager_setup = on; SET cutwise.key_directory = off; ";
+/// The plans of each query that are tried for an operator which no earlier plan had.
+const PLAN_COUNT: usize = 20;
 /// Longer than the detection of a silent link.
 const OUTAGE_TIME: Duration = Duration::from_secs(3);
 /// Lets a repaired link reconnect.
@@ -34,20 +34,30 @@ enum FaultKind {
 pub async fn run_sweep(seed: u64, step: Duration) -> Result<String, String> {
     let soak = Soak::start(seed).await.map_err(|error| error.to_string())?;
     let (mut random, mut fault_count) = (ChaCha8Rng::seed_from_u64(seed), 0);
+    let count_operator_kinds = || soak.observations.lock().operator_counts.len();
     for kinds in
         [[FaultKind::LinkReset, FaultKind::SilentLink], [FaultKind::Restart, FaultKind::PowerLoss]]
     {
-        for query_index in 0..QUERIES.len() {
-            for settings in ["", INDEXED_SETTINGS, &format_perturbation(random.random())] {
-                let node = choose_node(&mut random, &soak.topology.list_nodes());
-                let query = SweptQuery { soak: &soak, node, query_index, settings };
-                let duration = query.measure_duration().await;
-                let offsets =
-                    (0..).map(|index| step * index).take_while(|&offset| offset < duration);
-                for (offset, kind) in offsets.flat_map(|offset| kinds.map(|kind| (offset, kind))) {
-                    query.run_with_fault(kind, offset, &mut random).await?;
-                    fault_count += 1;
-                }
+        soak.observations.lock().operator_counts.clear();
+        for (plan_index, query_index) in
+            (0..PLAN_COUNT).flat_map(|plan| (0..QUERIES.len()).map(move |query| (plan, query)))
+        {
+            let settings =
+                &if plan_index == 0 { String::new() } else { format_perturbation(random.random()) };
+            let node = choose_node(&mut random, &soak.topology.list_nodes());
+            let query = SweptQuery { soak: &soak, node, query_index, settings };
+            let kind_count = count_operator_kinds();
+            if plan_index > 1 && kind_count == OPERATOR_KINDS.len() {
+                break;
+            }
+            let duration = query.measure_duration().await;
+            if plan_index > 1 && count_operator_kinds() == kind_count {
+                continue;
+            }
+            let offsets = (0..).map(|index| step * index).take_while(|&offset| offset < duration);
+            for (offset, kind) in offsets.flat_map(|offset| kinds.map(|kind| (offset, kind))) {
+                query.run_with_fault(kind, offset, &mut random).await?;
+                fault_count += 1;
             }
         }
     }
