@@ -8,6 +8,7 @@ mod ablation;
 mod availability;
 mod cuts;
 mod dataset;
+mod holder_index;
 mod outages;
 mod plot;
 mod query;
@@ -21,7 +22,7 @@ use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | cuts SEED | writes SEED NODE_COUNT | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | cuts SEED | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -51,6 +52,10 @@ async fn main() -> Result<()> {
             write_latency::measure_write_latency(seed.parse()?, node_count.parse()?).await
         }
         ["trips", bundle, filter] => trips::measure_trips(bundle.as_ref(), filter).await,
+        ["index", seed, node_count, key_count] => {
+            holder_index::measure_index(seed.parse()?, node_count.parse()?, key_count.parse()?)
+                .await
+        }
         ["cuts", seed] => cuts::measure_cuts(seed.parse()?).await.map(drop),
         ["availability", seed, node_count, seconds] => {
             availability::measure_availability(seed.parse()?, node_count.parse()?, seconds.parse()?)
