@@ -39,6 +39,15 @@ first, and changed little.
 
 Orders that filter the feeders after the groups exist still estimate 10 million, because no statistic says that a substation determines its feeders.
 
+## The size check
+
+The check compared bytes with the estimate, so it never fired when the expected bytes all crossed one link. The coordinator now adds each reporting sender's bytes
+along the trees of a `Reduce`, up to the estimate after merging, and compares the busiest link's time with the prediction. The next plan learns how many senders had no row.
+
+This covers what no statistic shows, such as a pinned registry whose selected meters are neighbours. In the test `reduce_whose_bytes_all_cross_one_link_is_replaced` the query takes
+224 ms in two attempts, against 1,377 ms in one. Wrong guess: that the existing ratio of expected to tolerated bytes gives the predicted time. For a route of one tree it
+assumes a single link, five times the time by which the plan was chosen. Exchanges that route their messages singly are still checked by bytes only.
+
 ## Other queries
 
 Two generated workloads of 60 shapes on 32 nodes (seeds 310010 and 770103, `--rows 600000`) took 0.97 and 0.99 times the rounds of `c8142634`, as a geometric mean

@@ -39,6 +39,11 @@ pub struct SizeLimit {
     pub expected_bytes: u64,
     /// This many further bytes delay the plan so much that the coordinator looks for a faster one.
     pub tolerated_bytes: u64,
+    /// The predicted time of the busiest link, and the tolerated delay. Only a `Reduce` checks them.
+    pub expected_milliseconds: u64,
+    pub tolerated_milliseconds: u64,
+    /// The estimate for the bytes of all senders after merging.
+    pub merged_bytes: u64,
     /// A rank that would send more aborts the attempt.
     pub sender_bytes: u64,
     /// Whether all senders of a `Merge` sketch their keys, because it is expected to exceed the limit.

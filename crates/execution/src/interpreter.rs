@@ -98,7 +98,7 @@ impl<'a> Interpreter<'a> {
         let result = tokio::select! {
             biased;
             result = try_join(answer, run_services(services)) => result,
-            result = sum_delays(&interpreter.size_reports, &context.sizes) => result,
+            result = sum_delays(&interpreter.size_reports, &context.sizes, &context.rank.catalog.topology, &context.routes) => result,
         };
         validation.await.ok();
         result.map(drop)

@@ -51,6 +51,8 @@ pub struct ObservedSize {
     pub key_count: u64,
     /// The senders that measured their whole input.
     pub sender_count: u32,
+    /// Those of them that had no row.
+    pub empty_sender_count: u32,
     /// The size of the individually routed messages of all ranks, and the most from one rank.
     pub routed_byte_count: u64,
     pub max_routed_byte_count: u64,
@@ -63,6 +65,7 @@ impl ObservedSize {
         self.byte_count += other.byte_count;
         self.merged_byte_count = self.merged_byte_count.max(other.merged_byte_count);
         self.sender_count += other.sender_count;
+        self.empty_sender_count += other.empty_sender_count;
         self.routed_byte_count += other.routed_byte_count;
         self.max_routed_byte_count = self.max_routed_byte_count.max(other.max_routed_byte_count);
     }

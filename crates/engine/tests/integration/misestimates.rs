@@ -1,6 +1,7 @@
 //! The sizing pass, feedback between queries, and the limits that stop a mispredicted plan.
 
 use cutwise_engine::TestCluster;
+use cutwise_topology::Topology;
 use cutwise_types::{NodeId, SqlState};
 
 use crate::harness::build_ring;
@@ -144,4 +145,39 @@ async fn lookup_of_a_frequent_key_is_stopped_and_replaced() {
     let (text, attempt_count) = run_query(&cluster, explain).await;
     assert!(!text.contains("Lookup [") && attempt_count == 2, "{text}");
     assert_eq!(run_query(&cluster, explain).await.1, 1);
+}
+
+/// No statistic tells that the meters of four feeders are on two of twelve nodes, behind one link.
+#[tokio::test(start_paused = true)]
+async fn reduce_whose_bytes_all_cross_one_link_is_replaced() {
+    let links = Vec::from_iter((1..12).map(|node| (if node == 11 { 10 } else { 0 }, node)));
+    let schema = "CREATE TABLE registry (meter BIGINT, feeder BIGINT) WITH (nodes = 's000');
+        CREATE TABLE readings (meter BIGINT, step BIGINT, energy BIGINT)";
+    let topology = Topology::from_pairs(12, &links).unwrap();
+    let cluster = TestCluster::start(topology, schema, 1).await.unwrap();
+    let registry = "INSERT INTO registry SELECT i, i / 2 FROM generate_series(0, 47) i";
+    cluster.run_sql(NodeId(0), registry).await.unwrap();
+    for node in 0..12 {
+        // A tenth of the readings of a node's first meter are on another node.
+        let (first, other_first) = (4 * node, 4 * (node ^ 1));
+        let sql = format!(
+            "INSERT INTO readings
+             SELECT CASE WHEN i = 0 AND step % 10 = 1 THEN {other_first} ELSE {first} + i END,
+                 step, step * step * (i + 7) % 999983
+             FROM generate_series(0, 3) i, generate_series(0::bigint, 29999) step"
+        );
+        cluster.run_sql(NodeId(node), &sql).await.unwrap();
+    }
+    cluster.run_sql(NodeId(0), "ANALYZE").await.unwrap();
+    let query = "SELECT feeder, count(*), max(energy) > 0 FROM (
+            SELECT feeder, step, sum(energy) AS energy FROM readings JOIN registry USING (meter)
+            WHERE feeder IN (20, 21, 22, 23) GROUP BY 1, 2) totals
+        GROUP BY 1 ORDER BY 1";
+    let explain = format!("SET cutwise.shape_feedback = off; EXPLAIN ANALYZE {query}");
+    let (text, attempt_count) = run_query(&cluster, &explain).await;
+    assert!(attempt_count == 2 && text.contains("ToNode"), "{text}");
+    let expected_rows = [20, 21, 22, 23].map(|feeder| format!("{feeder}|30000|t")).join("\n");
+    for expected_count in [2, 1] {
+        assert_eq!(run_query(&cluster, query).await, (expected_rows.clone(), expected_count));
+    }
 }

@@ -3,6 +3,7 @@
 mod broadcast;
 mod chunks;
 mod keyed;
+mod link_loads;
 mod lookup;
 mod merge_buffer;
 mod private_rows;
@@ -58,7 +59,10 @@ impl Interpreter<'_> {
         inputs: StageOutputs,
         communicator: &Communicator,
     ) -> JobResult<StageOutput> {
-        let meter = self.create_meter(stage.id, exchange.limit, exchange.senders.len());
+        let mut meter = self.create_meter(stage.id, exchange.limit, exchange.senders.len());
+        if let ExchangeKind::Reduce { route, .. } = exchange.kind {
+            meter.reduce_route = Some(route);
+        }
         let byte_limit = meter.limit.sender_bytes;
         let key_count = match exchange.kind {
             ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. } => key_count,

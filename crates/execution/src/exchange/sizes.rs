@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use cutwise_algebra::SizeLimit;
+use cutwise_algebra::{RouteIndex, SizeLimit};
 use cutwise_collective::Communicator;
 use cutwise_job::{Failure, JobResult};
 use cutwise_planner::ObservedSize;
 use cutwise_segment::DistinctSketch;
+use cutwise_topology::{Route, Topology};
 use cutwise_types::{NodeId, Result, mix_bits};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::chunks::{estimate_encoded_bytes, estimate_sorted_bytes, measure_sorted_bytes};
+use super::link_loads::LinkLoads;
 use crate::interpreter::Interpreter;
 use crate::program::SizeCheck;
 use crate::stage::{OutputSize, StageId, StageOutput};
@@ -32,7 +34,7 @@ pub type ObservedSizes = BTreeMap<u32, ObservedSize>;
 #[derive(Default)]
 pub struct RankSizes {
     pub(crate) summary: Mutex<SizeSummary>,
-    /// On the coordinator, the sum over the exchanges of their excess over their tolerated bytes.
+    /// On the coordinator, the sum over the exchanges of their delay over the tolerated one.
     pub delay_ratio: watch::Sender<f64>,
 }
 
@@ -82,12 +84,14 @@ impl SizeLog {
 struct SizeReport {
     stage_index: usize,
     limit: SizeLimit,
+    reduce_route: Option<RouteIndex>,
     byte_count: u64,
 }
 
 /// Measures one run of an exchange or a lookup on one rank.
 pub(crate) struct SizeMeter {
     pub limit: SizeLimit,
+    pub reduce_route: Option<RouteIndex>,
     stage: StageId,
     sizes: Arc<RankSizes>,
     /// The bytes that the rank may send without a report.
@@ -130,9 +134,12 @@ impl Interpreter<'_> {
 
     pub fn create_meter(&self, stage: StageId, limit: SizeLimit, sender_count: usize) -> SizeMeter {
         let limit = match self.program.size_check {
-            SizeCheck::Off => {
-                SizeLimit { sender_bytes: u64::MAX, tolerated_bytes: u64::MAX, ..limit }
-            }
+            SizeCheck::Off => SizeLimit {
+                sender_bytes: u64::MAX,
+                tolerated_bytes: u64::MAX,
+                tolerated_milliseconds: u64::MAX,
+                ..limit
+            },
             SizeCheck::Forced { seed } => match mix_bits(seed ^ stage.0 as u64) % 4 {
                 0 | 1 => SizeLimit { sender_bytes: 0, ..limit },
                 2 => SizeLimit { expected_bytes: 0, tolerated_bytes: 1, ..limit },
@@ -142,6 +149,7 @@ impl Interpreter<'_> {
         };
         SizeMeter {
             limit,
+            reduce_route: None,
             stage,
             sizes: self.sizes.clone(),
             max_unreported_bytes: (limit.expected_bytes
@@ -155,17 +163,35 @@ impl Interpreter<'_> {
     }
 }
 
+#[derive(Default)]
+struct StageDelay {
+    byte_count: u64,
+    links: LinkLoads,
+    ratio: f64,
+}
+
 /// Keeps `sizes.delay_ratio` current. Returns only an error.
-pub(crate) async fn sum_delays<T>(reports: &Communicator, sizes: &RankSizes) -> JobResult<T> {
-    let mut sums: BTreeMap<usize, u64> = BTreeMap::new();
+pub(crate) async fn sum_delays<T>(
+    reports: &Communicator,
+    sizes: &RankSizes,
+    topology: &Topology,
+    routes: &[Route],
+) -> JobResult<T> {
+    let mut stages: BTreeMap<usize, StageDelay> = BTreeMap::new();
     loop {
-        let SizeReport { stage_index, limit, byte_count } = reports.receive_any().await?.1;
-        let sum = sums.entry(stage_index).or_default();
-        *sum += byte_count;
-        let excess_bytes = sum.saturating_sub(limit.expected_bytes).min(byte_count);
-        sizes
-            .delay_ratio
-            .send_modify(|ratio| *ratio += excess_bytes as f64 / limit.tolerated_bytes as f64);
+        let (sender, report): (_, SizeReport) = reports.receive_any().await?;
+        let SizeReport { stage_index, limit, reduce_route, byte_count } = report;
+        let stage = stages.entry(stage_index).or_default();
+        stage.byte_count += byte_count;
+        stage.ratio = stage.byte_count.saturating_sub(limit.expected_bytes) as f64
+            / limit.tolerated_bytes as f64;
+        // Even the expected bytes take longer if they cross fewer links than the plan assumes.
+        if let Some(route) = reduce_route.and_then(|index| routes.get(index)) {
+            stage.links.add_sender(topology, route, sender, byte_count, limit.merged_bytes);
+            let delay = 1e3 * stage.links.max_seconds - limit.expected_milliseconds as f64;
+            stage.ratio = stage.ratio.max(delay / limit.tolerated_milliseconds as f64);
+        }
+        sizes.delay_ratio.send_replace(stages.values().map(|stage| stage.ratio).sum());
     }
 }
 
@@ -184,6 +210,7 @@ impl SizeMeter {
         size.byte_count = size.byte_count.max(byte_count);
         size.merged_byte_count = size.merged_byte_count.max(byte_count);
         size.sender_count = u32::from(is_complete && !self.is_repeated);
+        size.empty_sender_count = size.sender_count * u32::from(size.row_count == 0);
     }
 
     /// Records the bytes that the rank sends, or would send, after merging its children's rows.
@@ -204,7 +231,12 @@ impl SizeMeter {
         *total += byte_count;
         if *total > self.max_unreported_bytes && !self.is_repeated {
             let (stage_index, byte_count) = (self.stage.0, *total - reported_bytes);
-            let report = SizeReport { stage_index, limit: self.limit, byte_count };
+            let report = SizeReport {
+                stage_index,
+                limit: self.limit,
+                reduce_route: self.reduce_route,
+                byte_count,
+            };
             self.reports.send(self.coordinator, &report);
         }
         *total
@@ -224,6 +256,7 @@ impl SizeMeter {
 #[cfg(test)]
 mod tests {
     use cutwise_collective::LocalNetwork;
+    use cutwise_topology::Tree;
     use futures::FutureExt;
 
     use super::*;
@@ -233,6 +266,7 @@ mod tests {
     fn create_meter(limit: SizeLimit, reports: Communicator) -> SizeMeter {
         SizeMeter {
             limit,
+            reduce_route: None,
             stage: StageId(1),
             sizes: Arc::default(),
             max_unreported_bytes: 50,
@@ -257,6 +291,50 @@ mod tests {
         assert_eq!((size.row_count, size.sender_count), (39, 2));
     }
 
+    /// The coordinator has five neighbours, and each of them a further one. All send the expected bytes together.
+    #[test]
+    fn delay_of_a_reduce_is_that_of_its_busiest_link() {
+        let links = Vec::from_iter((0..5).flat_map(|node| [(node, 10), (node, node + 5)]));
+        let topology = Topology::from_pairs(11, &links).unwrap();
+        let parents = (0..11).map(|node| match node {
+            0..5 => Some(COORDINATOR),
+            5..10 => Some(NodeId(node - 5)),
+            _ => None,
+        });
+        let routes =
+            [Route { trees: vec![(Tree { root: COORDINATOR, parents: parents.collect() }, 1)] }];
+        // A link carries `second_bytes` in a second, and the plan expects one second on each of five.
+        let second_bytes = topology.get_links()[0].get_bytes_per_second() as u64;
+        let expected_bytes = 5 * second_bytes;
+        for (senders, merged_bytes, expected) in [
+            (&[0, 1, 2, 3, 4][..], expected_bytes, 0.0),
+            (&[0, 1], expected_bytes, 1.5),
+            (&[0, 5], expected_bytes, 4.0),
+            (&[0, 5], 3 * second_bytes, 2.0),
+        ] {
+            let limit = SizeLimit {
+                expected_bytes,
+                tolerated_bytes: expected_bytes,
+                expected_milliseconds: 1000,
+                tolerated_milliseconds: 1000,
+                merged_bytes,
+                ..SizeLimit::default()
+            };
+            let network = LocalNetwork::new(11);
+            let reports = network.create_communicator(COORDINATOR);
+            for &rank in senders {
+                let meter = create_meter(limit, network.create_communicator(NodeId(rank)));
+                SizeMeter { reduce_route: Some(0), ..meter }
+                    .report_bytes(expected_bytes / senders.len() as u64);
+            }
+            let sizes = RankSizes::default();
+            assert!(
+                sum_delays::<()>(&reports, &sizes, &topology, &routes).now_or_never().is_none()
+            );
+            assert_eq!(*sizes.delay_ratio.borrow(), expected, "{senders:?}");
+        }
+    }
+
     #[test]
     fn delay_is_the_excess_of_all_senders_together() {
         let limit = SizeLimit {
@@ -277,7 +355,8 @@ mod tests {
                 }
             }
             let sizes = RankSizes::default();
-            assert!(sum_delays::<()>(&reports, &sizes).now_or_never().is_none());
+            let topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
+            assert!(sum_delays::<()>(&reports, &sizes, &topology, &[]).now_or_never().is_none());
             assert_eq!(*sizes.delay_ratio.borrow(), expected, "{byte_counts:?}");
         }
     }

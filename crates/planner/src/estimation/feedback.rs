@@ -59,6 +59,14 @@ impl Estimator<'_> {
             profile.correct_row_count(
                 observed.correct_estimate(profile.row_count, alternative.nodes.len()),
             );
+            if observed.empty_sender_count > 0
+                && profile.is_at_source
+                && alternative.nodes.len() > 1
+            {
+                let node_count =
+                    alternative.nodes.len().saturating_sub(observed.empty_sender_count as usize);
+                profile.source_node_count = node_count.max(1) as f64;
+            }
             profile.known_row_count = match &alternative.combine {
                 Combine::Merge { key_count, .. } => (profile.columns[..*key_count].iter())
                     .filter(|key| key.origin.is_stored_column())

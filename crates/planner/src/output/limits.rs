@@ -8,7 +8,7 @@ use cutwise_types::{Error, Result, SqlState};
 
 use crate::alternative::PlanAlternative;
 use crate::cost::Cost;
-use crate::cost::network::Transfer;
+
 use crate::output::routing::{RoutedExchange, RoutedPlan, find_bottleneck};
 use crate::planner::Planner;
 
@@ -37,11 +37,11 @@ pub fn choose_size_limit(
     planner: &Planner,
     plan_cost: Cost,
     operator: &Plan,
-    transfer: &Transfer,
+    exchange: &RoutedExchange,
     input: &PlanAlternative,
     is_packed: bool,
 ) -> Result<SizeLimit> {
-    let tolerated_seconds = compute_tolerated_seconds(plan_cost);
+    let (transfer, tolerated_seconds) = (&exchange.transfer, compute_tolerated_seconds(plan_cost));
     if let (Plan::Lookup(lookup), Some(collective)) = (operator, &transfer.collective) {
         let rate = planner.context.graph.get_cut_capacity(collective.root, &input.nodes);
         let expected_bytes = lookup.limit.expected_bytes as f64;
@@ -93,6 +93,9 @@ pub fn choose_size_limit(
         sender_bytes: round_limit((sender_bytes + transfer.slack_bytes).max(min_bytes))?,
         expected_bytes: round_limit(expected_bytes + transfer.slack_bytes)?,
         tolerated_bytes: round_limit(tolerated_seconds * rate)?,
+        expected_milliseconds: round_limit(1e3 * exchange.busy_seconds)?,
+        tolerated_milliseconds: round_limit(1e3 * tolerated_seconds)?,
+        merged_bytes: round_limit(transfer.total_bytes)?,
         counts_keys,
         fingerprint: input.get_fingerprint(),
     })

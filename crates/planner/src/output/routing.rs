@@ -139,8 +139,9 @@ impl Router<'_> {
             input_nodes = &input.nodes;
             let route_index = self.add_exchange(transfer, input, &alternative.nodes)?;
             let is_packed = self.routes[route_index].trees.len() > 1;
+            let exchange = self.exchanges.last().expect("the exchange was just added");
             let limit =
-                choose_size_limit(self.planner, self.plan_cost, &plan, transfer, input, is_packed)?;
+                choose_size_limit(self.planner, self.plan_cost, &plan, exchange, input, is_packed)?;
             fill_transfer(&mut plan, limit, input, route_index);
         }
         let first_input_index = self.exchanges.len();
