@@ -12,8 +12,9 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{NodeId, NodeSet};
 
 use crate::context::Setup;
-use crate::cost::cpu::{estimate_read_share, estimate_scan_seconds};
+use crate::cost::cpu::{ENTRY_SECONDS, estimate_read_share, estimate_scan_seconds};
 use crate::cost::network::Transfer;
+use crate::cost::summaries::estimate_summary_share;
 use crate::cost::{Cost, time_order};
 use crate::estimation::profile::{ColumnProfile, Origin, Profile};
 use crate::estimation::scan_profile::profile_scan;
@@ -182,7 +183,15 @@ impl Planner<'_> {
         input: &Rc<PlanAlternative>,
     ) -> PlanAlternative {
         let profile = derive_profile(&operator, &input.profile);
-        let seconds = self.cpu.estimate_operator_seconds(&operator, input, &profile);
+        let mut seconds = self.cpu.estimate_operator_seconds(&operator, input, &profile);
+        let group_count = profile.get_largest_row_count();
+        if let Plan::Aggregate(aggregate) = &operator
+            && let Some(share) =
+                estimate_summary_share(aggregate, input, group_count, self.context.get_schema)
+        {
+            let row_seconds = input.cost.compute_seconds + seconds - group_count * ENTRY_SECONDS;
+            seconds -= (1.0 - share) * row_seconds.max(0.0);
+        }
         let seconds = time_order::estimate_operator_seconds(&operator, input, &profile)
             .map_or(seconds, |ordered| ordered.min(seconds));
         let lineage = match &operator {

@@ -26,7 +26,7 @@ const QUOTIENT_SECONDS: (f64, f64) = (4e-9, 20e-9);
 const EXACT_RESULT_SECONDS: f64 = 30e-9;
 const STATISTIC_SECONDS: f64 = 700e-9;
 /// The time to add one entry to a hash table, and to output it.
-const ENTRY_SECONDS: f64 = 45e-9;
+pub const ENTRY_SECONDS: f64 = 45e-9;
 /// The time to find one key in a hash table: the least, and the addition for a cache miss.
 const LOOKUP_SECONDS: (f64, f64) = (2e-9, 25e-9);
 /// Half of the lookups in a table of this many entries miss the processor's cache.

@@ -3,6 +3,7 @@
 pub mod cpu;
 pub mod network;
 pub mod setup;
+pub mod summaries;
 pub mod time_order;
 
 /// The time that one more operator adds to sending the plan, at about 50 bytes each.

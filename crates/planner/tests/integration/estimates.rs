@@ -231,3 +231,21 @@ fn key_filter_through_a_subquery_is_credited_once() {
     // 30,000 meters are on both sides.
     assert!(row_counts.min().unwrap() > 25_000, "{text}");
 }
+
+#[test]
+fn only_an_aggregate_that_summaries_answer_is_predicted_to_be_fast() {
+    let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
+    let columns = [("at", 6000, 1.0), ("meter", 10_000, 1.0), ("watts", 500_000, 1.0)];
+    fixture.model_table("readings", Some(1), 60_000_000, &columns);
+    Arc::make_mut(&mut fixture.schemas[0]).columns[0].data_type =
+        cutwise_types::DataType::Timestamp;
+    let predict_seconds = |aggregates: &str, condition: &str| {
+        let plan = fixture.bind_query(&format!(
+            "SELECT count(*) FROM (SELECT {aggregates} AS a FROM readings WHERE {condition} GROUP BY meter) t WHERE a > 5"
+        ));
+        fixture.plan_query(&plan, PlannerOptions::default()).unwrap().prediction.seconds
+    };
+    let summarized_seconds = predict_seconds("avg(watts)", "meter % 2 = 0");
+    assert!(3.0 * summarized_seconds < predict_seconds("avg(watts + 1)", "meter % 2 = 0"));
+    assert!(3.0 * summarized_seconds < predict_seconds("avg(watts)", "watts % 2 = 0"));
+}

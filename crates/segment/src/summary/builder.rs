@@ -19,9 +19,10 @@ const TIMESTAMP_WIDTHS: [i64; 5] = [SECOND, 60 * SECOND, 900 * SECOND, 3600 * SE
 const MIN_ROWS_PER_PERIOD: usize = 1024;
 /// The rows of a day are scanned if it has fewer for each key.
 const MIN_ROWS_PER_DAILY_GROUP: usize = 8;
-const MIN_ROWS_PER_KEY: usize = 24;
+/// A column with fewer rows for each value is no key.
+pub const MIN_ROWS_PER_KEY: usize = 24;
 /// Columns with few values share one rollup, of at most this many combinations.
-const MAX_CATEGORY_COUNT: usize = 256;
+pub const MAX_CATEGORY_COUNT: usize = 256;
 /// This many other columns get a rollup each.
 const MAX_LARGE_KEY_COUNT: usize = 2;
 /// The rollups take at most the size of the segment divided by this, or `MIN_BUDGET_BYTES`.
