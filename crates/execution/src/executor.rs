@@ -10,7 +10,7 @@ use cutwise_runtime::decode_message;
 use futures::future::BoxFuture;
 
 use crate::exchange::SizeLog;
-use crate::program::{QueryProgram, SizingProgram, WarmedShapes};
+use crate::program::{QueryProgram, SizingProgram};
 use crate::stage::Backlog;
 
 /// Runs this node's ranks of all jobs.
@@ -19,7 +19,6 @@ pub struct RankExecutor {
     pub inference_cache: Arc<InferenceCache>,
     pub size_log: SizeLog,
     pub(crate) backlog: Backlog,
-    pub(crate) warmed_shapes: WarmedShapes,
 }
 
 impl RankExecutor {
@@ -29,7 +28,6 @@ impl RankExecutor {
             inference_cache,
             size_log: SizeLog::default(),
             backlog: Backlog::default(),
-            warmed_shapes: WarmedShapes::default(),
         });
         node.start_services(Arc::<Self>::downgrade(&executor));
         executor

@@ -33,6 +33,6 @@ pub use limits::OperatorLimits;
 pub use ordered::{estimate_streamed_row_count, streams_in_time_order};
 pub use profile::{OperatorKey, OperatorProfile, OperatorProfiler};
 pub use relation::{Relation, RowSource};
-pub use scan::{CacheStatistics, PartialCache, ScanSummary, compute_partials, measure_scan};
+pub use scan::{CacheStatistics, PartialCache, ScanSummary, measure_scan};
 pub use spill::{SpillDirectory, SpillFile, SpillStorage, convert_io_error};
 pub use summary::{FragmentSummary, summarize_fragment};

@@ -23,7 +23,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::warming::warm_replicas;
 use crate::executor::RankExecutor;
 use crate::interpreter::{HolderViewFuture, Interpreter, ProgramContext};
 use crate::stage::{CacheMode, Pipeline, Profiler, StageGraph, record_second_run};
@@ -93,7 +92,6 @@ impl QueryProgram {
         for &(name, share) in &self.slice_fills {
             executor.metadata.filled_slices.record_fill(name, share);
         }
-        warm_replicas(&executor.warmed_shapes, rank, &self.root);
         Ok(())
     }
 

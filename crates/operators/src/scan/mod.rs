@@ -27,7 +27,6 @@ use cutwise_types::{Batch, Error, Result, Value};
 pub(crate) use message_pass::MessagePass;
 use part_scanner::PartScan;
 pub(crate) use partials::aggregate_pipeline;
-pub use partials::compute_partials;
 pub(crate) use pruning::{PruningResult, decide_predicate, find_monotone_source};
 pub(crate) use semijoin_summaries::aggregate_semijoin;
 pub use sizing::{ScanSummary, measure_scan};

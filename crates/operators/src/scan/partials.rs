@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::{Aggregate, AggregateCall, has_distinguishable_equal_values};
+use cutwise_algebra::{AggregateCall, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr, Field, evaluate_predicate};
 use cutwise_segment::{
     BLOCK_ROW_COUNT, MIN_PARTIAL_ROWS_PER_GROUP, Part, SEGMENT_ROW_COUNT, Segment,
@@ -75,30 +75,6 @@ pub(super) fn aggregate_with_cache(
         return Ok(flow);
     }
     aggregate_parts(scan, aggregation, is_optional, parts, sink)
-}
-
-/// Caches the partials that `aggregate` would read, without merging them. Holds one partial at a time.
-pub fn compute_partials(aggregate: &Aggregate, context: &LocalContext) -> Result<()> {
-    let Some(pipeline) = ScanPipeline::from_plan(&aggregate.input, context) else { return Ok(()) };
-    let mut aggregation = Aggregation::from(aggregate);
-    aggregation.list_expressions_mut().for_each(|expr| *expr = pipeline.inline_outputs(expr));
-    let parts = pipeline.get_parts(context)?;
-    if !prepare_cache(&aggregation, parts, context) {
-        return Ok(());
-    }
-    let scan = PartScan {
-        conjuncts: &pipeline.conjuncts.iter().collect::<Vec<_>>(),
-        filters: &[],
-        columns: &list_columns(aggregation.list_expressions()),
-        context,
-    };
-    let (partial_aggregation, _) = split_aggregation(&aggregation);
-    for part in parts {
-        if let Some(Partial::Unusable) = find_partial(&scan, &partial_aggregation, part)? {
-            break;
-        }
-    }
-    Ok(())
 }
 
 /// Returns whether `aggregation` can use cached partials of `parts`.

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::{AggregateCall, AggregateFunction, Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
-use cutwise_operators::{
-    LocalContext, NodeResources, compute_partials, execute_local, summarize_fragment,
-};
+use cutwise_operators::{LocalContext, NodeResources, execute_local, summarize_fragment};
 use cutwise_segment::{Part, PartRows, Segment, TableSnapshot};
 use cutwise_types::{Batch, DataType, NodeId, NodeSet, SqlState, TableId, Value};
 
@@ -154,15 +152,4 @@ fn summaries_of_two_homes_merge_into_table_statistics() {
     assert_eq!((status.distinct_count, status.fragment_distinct_sum), (3, 6));
     assert_eq!(status.range, Some((Value::Integer(0), Value::Integer(2))));
     assert_eq!(statistics.columns[4].null_count, 70_000);
-}
-
-#[test]
-fn computing_partials_fills_the_cache_and_stops_at_an_unusable_one() {
-    let (context, plan) = (create_loaded_context(), sum_amounts(Vec::new()));
-    let Plan::Aggregate(mut aggregate) = plan.clone() else { panic!("{plan} is no aggregate") };
-    compute_partials(&aggregate, &context).unwrap();
-    assert_eq!(count_cache_accesses(&plan, &context), (SEGMENT_COUNT, 0));
-    aggregate.group_by = vec![(ColumnId(AMOUNT), get_field(AMOUNT).to_expr())];
-    compute_partials(&aggregate, &context).unwrap();
-    assert!(context.resources.cache.get_statistics().miss_count <= SEGMENT_COUNT + 1);
 }
