@@ -15,15 +15,23 @@ use std::{io, mem, ptr};
 
 use bytes::Bytes;
 use cutwise_runtime::trace::measure_disk_access;
-use cutwise_types::{Error, Result};
-use memmap2::{MmapOptions, MmapRaw};
+use cutwise_types::{Error, Result, mix_bits};
+use memmap2::{Advice, MmapOptions, MmapRaw};
 
 use crate::FileReader;
 
 thread_local! {
     /// The address and the length of the mapping that this thread is copying from. A fault clears it.
     static ACTIVE_MAPPING: Cell<Option<(usize, usize)>> = const { Cell::new(None) };
+    /// The start addresses of the windows that this thread has requested last, by a hash of those.
+    static REQUESTED_WINDOWS: [Cell<usize>; 64] = const { [const { Cell::new(0) }; 64] };
 }
+
+/// The kernel's own read-ahead may be larger than a column of a segment, and would then read the other
+/// columns too. So it is off, and a read requests the windows of this size that it touches.
+const WINDOW_BYTES: usize = 512 << 10;
+/// A smaller read is probably a lookup in an index, which needs only its own page.
+const MIN_SEQUENTIAL_BYTES: usize = 1024;
 
 static PREVIOUS_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
 
@@ -36,7 +44,33 @@ pub(crate) struct MappedFile {
 impl MappedFile {
     pub fn new(file: &File, path: &Path) -> io::Result<Self> {
         PREVIOUS_ACTION.get_or_init(install_handler);
-        Ok(Self { mapping: MmapOptions::new().map_raw_read_only(file)?, path: path.to_owned() })
+        let mapping = MmapOptions::new().map_raw_read_only(file)?;
+        if mapping.len() > WINDOW_BYTES {
+            // Advice affects only speed.
+            let _ = mapping.advise(Advice::Random);
+        }
+        Ok(Self { mapping, path: path.to_owned() })
+    }
+
+    /// Starts reading the windows of `range` from the disk, unless this thread has just done that.
+    fn request_windows(&self, range: &Range<usize>) {
+        let length = self.mapping.len();
+        let first_offset = range.start - range.start % WINDOW_BYTES;
+        for offset in
+            (first_offset..range.end).step_by(WINDOW_BYTES).filter(|_| length > WINDOW_BYTES)
+        {
+            let address = self.mapping.as_ptr().addr() + offset;
+            let replace_window = |windows: &[Cell<usize>; 64]| {
+                windows[mix_bits(address as u64) as usize % 64].replace(address)
+            };
+            if REQUESTED_WINDOWS.with(replace_window) != address {
+                let _ = self.mapping.advise_range(
+                    Advice::WillNeed,
+                    offset,
+                    WINDOW_BYTES.min(length - offset),
+                );
+            }
+        }
     }
 }
 
@@ -52,6 +86,9 @@ impl FileReader for MappedFile {
         };
         if range.start > range.end || range.end > self.mapping.len() {
             return Err(create_error("the file ends before them"));
+        }
+        if range.len() >= MIN_SEQUENTIAL_BYTES {
+            self.request_windows(&range);
         }
         let (start, mut content) = (self.mapping.as_ptr(), Vec::with_capacity(range.len()));
         ACTIVE_MAPPING.set(Some((start.addr(), self.mapping.len())));

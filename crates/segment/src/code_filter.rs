@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cutwise_encoding::IntegerMapping;
-use cutwise_types::simd::extend_with_pairs;
+use cutwise_types::simd::{extend_with_pairs, gather_clamped, map_slice};
 use cutwise_types::{Column, ColumnData, Result, find_set_indexes};
 
 use crate::Segment;
@@ -35,8 +35,8 @@ enum Entries<'a> {
 /// The codes that satisfy a condition. It serves every segment with the same dictionary.
 pub struct CodeFilter {
     dictionary: DictionaryId,
-    /// By code.
-    is_selected: Vec<bool>,
+    /// One or zero for each code. Vector instructions cannot gather bytes.
+    is_selected: Vec<u32>,
     pub(crate) selected_codes: Vec<u32>,
     pub(crate) selects_nulls: bool,
 }
@@ -99,9 +99,9 @@ impl CodedColumn<'_> {
             return Ok(None);
         }
         let null = Arc::new(Column::new(entries.data.take(&[0]), Some(vec![true])));
-        let mut is_selected = vec![false; entries.len()];
+        let mut is_selected = vec![0; entries.len()];
         Ok(select_values(entries).zip(select_values(null)).map(|(selected_codes, null_rows)| {
-            selected_codes.iter().for_each(|&code| is_selected[code as usize] = true);
+            selected_codes.iter().for_each(|&code| is_selected[code as usize] = 1);
             CodeFilter {
                 dictionary: self.get_dictionary_id(),
                 is_selected,
@@ -129,12 +129,12 @@ impl CodedColumn<'_> {
                 })?
             }
             _ => {
-                let (table, last_code) =
-                    (filter.is_selected.as_slice(), filter.is_selected.len() - 1);
-                let is_selected = move |value: i64| {
-                    table[(value.wrapping_sub(first_integer) as usize).min(last_code)]
-                };
-                unpack_integers(block.packing, &block.bytes, block.row_count, is_selected)?
+                let to_code = move |value: i64| value.wrapping_sub(first_integer) as u32;
+                let codes = unpack_integers(block.packing, &block.bytes, block.row_count, to_code)?;
+                map_slice(
+                    &gather_clamped(&filter.is_selected, &codes, |code| code as usize),
+                    |flag| flag != 0,
+                )
             }
         };
         if let Some(nulls) = &block.nulls {

@@ -30,6 +30,19 @@ fn encode_header(segment: &Segment, column_index: usize) -> Vec<u8> {
         .concat()
 }
 
+/// `rows` are codes and row indexes, in ascending order of the latter.
+fn sort_by_code(rows: &[(u32, u32)], row_count: i64) -> Vec<i64> {
+    let mut starts = vec![0; rows.iter().map(|row| row.0 as usize + 2).max().unwrap_or(0)];
+    rows.iter().for_each(|row| starts[row.0 as usize + 1] += 1);
+    (1..starts.len()).for_each(|code| starts[code] += starts[code - 1]);
+    let mut entries = vec![0; rows.len()];
+    for &(code, row) in rows {
+        entries[starts[code as usize]] = i64::from(code) * row_count + i64::from(row);
+        starts[code as usize] += 1;
+    }
+    entries
+}
+
 impl RowIndex {
     /// Returns `None` unless the column has codes. Calls `check_progress` for each block.
     pub fn encode(
@@ -51,11 +64,9 @@ impl RowIndex {
                 .into_iter()
                 .enumerate()
                 .filter(|&(row, _)| block.nulls.as_ref().is_none_or(|nulls| !nulls[row]));
-            entries.extend(
-                rows.map(|(row, code)| i64::from(code) * row_count + (first_row + row) as i64),
-            );
+            entries.extend(rows.map(|(row, code)| (code, (first_row + row) as u32)));
         }
-        entries.sort_unstable();
+        let entries = sort_by_code(&entries, row_count);
         let batch = Batch {
             row_count: entries.len(),
             columns: vec![Arc::new(Column::from(ColumnData::Integer(entries)))],

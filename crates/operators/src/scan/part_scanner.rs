@@ -32,6 +32,9 @@ use crate::stream::{Flow, Sink, try_continue};
 const FILTER_BACKOFF_BLOCK_COUNT: u32 = 31;
 /// Only the selected rows of a packed column are decoded if they are at most one in this many.
 const SPARSE_SELECTION_RATIO: usize = 8;
+/// Chunks of at most this many rows are joined, because each costs later operators a few microseconds.
+const SMALL_CHUNK_ROW_COUNT: usize = 64;
+const MAX_JOINED_CHUNK_COUNT: usize = BLOCK_ROW_COUNT / SMALL_CHUNK_ROW_COUNT;
 /// Progress is reported after this many blocks.
 const PROGRESS_BLOCK_COUNT: usize = 15;
 
@@ -129,7 +132,10 @@ impl<'a> PartScan<'a> {
             blocks.reverse();
         }
         self.context.report_progress(block_count.saturating_sub(blocks.len()) * BLOCK_ROW_COUNT);
-        let mut scanned_blocks = Vec::new();
+        let (mut scanned_blocks, mut small_chunks) = (Vec::new(), Vec::new());
+        let flush_chunks = |chunks: &mut Vec<Batch>, sink: &mut Sink<'_>| {
+            sink(Batch::concatenate(self.columns.len(), &std::mem::take(chunks)))
+        };
         for (index, block_index) in blocks.into_iter().enumerate() {
             if index > 0 && index % PROGRESS_BLOCK_COUNT == 0 {
                 self.context.report_progress(PROGRESS_BLOCK_COUNT * BLOCK_ROW_COUNT);
@@ -139,12 +145,25 @@ impl<'a> PartScan<'a> {
                 continue;
             };
             scanned_blocks.push(block_index);
-            reader.start_block(block_index);
-            reader.apply_conjuncts(&conjuncts)?;
-            reader.apply_filters(self.filters, &mut backoff_counts)?;
-            if reader.count_selected_rows() > 0 {
-                try_continue!(sink(reader.finish_block(self.columns)?));
+            match reader.read_block(block_index, &conjuncts, self, &mut backoff_counts).transpose()
+            {
+                None => {}
+                Some(Ok(chunk))
+                    if chunk.row_count <= SMALL_CHUNK_ROW_COUNT
+                        && small_chunks.len() < MAX_JOINED_CHUNK_COUNT =>
+                {
+                    small_chunks.push(chunk)
+                }
+                Some(chunk) => {
+                    if !small_chunks.is_empty() {
+                        try_continue!(flush_chunks(&mut small_chunks, sink));
+                    }
+                    try_continue!(sink(chunk?));
+                }
             }
+        }
+        if !small_chunks.is_empty() {
+            try_continue!(flush_chunks(&mut small_chunks, sink));
         }
         lookup.map_or(Ok(()), |lookup| lookup.record_scan(&scanned_blocks)).map(Flow::Continue)
     }
@@ -163,12 +182,9 @@ impl<'a> PartScan<'a> {
         let mut reader = BlockReader::new(open.part, state);
         reader.columns = std::mem::take(&mut open.columns);
         reader.code_filters = std::mem::take(&mut open.code_filters);
-        reader.start_block(block_index);
-        reader.apply_conjuncts(&conjuncts)?;
-        reader.apply_filters(self.filters, &mut open.backoff_counts)?;
-        let rows = (reader.count_selected_rows() > 0).then(|| reader.finish_block(self.columns));
+        let rows = reader.read_block(block_index, &conjuncts, self, &mut open.backoff_counts);
         (open.columns, open.code_filters) = (reader.columns, reader.code_filters);
-        rows.transpose()
+        rows
     }
 
     /// Returns the fraction of the rows of one block that satisfy the conjuncts.
@@ -267,6 +283,20 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
             rows: 0..0,
             selection: None,
         }
+    }
+
+    /// Returns the rows of a block that pass `conjuncts` and the filters of `scan`, if there are any.
+    fn read_block(
+        &mut self,
+        block_index: usize,
+        conjuncts: &[&Expr],
+        scan: &PartScan<'_>,
+        backoff_counts: &mut [u32],
+    ) -> Result<Option<Batch>> {
+        self.start_block(block_index);
+        self.apply_conjuncts(conjuncts)?;
+        self.apply_filters(scan.filters, backoff_counts)?;
+        (self.count_selected_rows() > 0).then(|| self.finish_block(scan.columns)).transpose()
     }
 
     fn start_block(&mut self, block_index: usize) {
