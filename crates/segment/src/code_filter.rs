@@ -19,9 +19,8 @@ const MAX_ENTRY_COUNT: usize = 1 << 17;
 
 /// A column of integers or texts whose blocks hold indexes into a dictionary or a dense range.
 pub struct CodedColumn<'a> {
-    pub(crate) segment: &'a Segment,
-    pub(crate) index: usize,
-    pub(crate) layout: &'a ColumnLayout,
+    segment: &'a Segment,
+    layout: &'a ColumnLayout,
     entries: Entries<'a>,
     /// An estimate.
     pub entry_count: usize,
@@ -37,8 +36,8 @@ pub struct CodeFilter {
     dictionary: DictionaryId,
     /// One or zero for each code. Vector instructions cannot gather bytes.
     is_selected: Vec<u32>,
-    pub(crate) selected_codes: Vec<u32>,
-    pub(crate) selects_nulls: bool,
+    selected_codes: Vec<u32>,
+    selects_nulls: bool,
 }
 
 impl Segment {
@@ -53,13 +52,7 @@ impl Segment {
             }
             _ => find_dense_range(layout).map(Entries::Range),
         };
-        Ok(entries.map(|entries| CodedColumn {
-            segment: self,
-            index,
-            layout,
-            entries,
-            entry_count,
-        }))
+        Ok(entries.map(|entries| CodedColumn { segment: self, layout, entries, entry_count }))
     }
 }
 
@@ -76,7 +69,7 @@ impl CodedColumn<'_> {
     }
 
     /// Returns the integer that a block stores for the code zero.
-    pub(crate) fn get_first_integer(&self) -> i64 {
+    fn get_first_integer(&self) -> i64 {
         if let Entries::Range(range) = &self.entries { *range.start() } else { 0 }
     }
 
@@ -153,7 +146,7 @@ impl CodedColumn<'_> {
 
 impl CodeFilter {
     /// Whether under one code in 128 passes.
-    pub(crate) fn is_selective(&self) -> bool {
+    fn is_selective(&self) -> bool {
         !self.selects_nulls && 128 * self.selected_codes.len() <= self.is_selected.len()
     }
 }

@@ -1,4 +1,4 @@
-//! The indexes and the summary of one segment, and the decision that it needs another index.
+//! The key indexes and the summary of one segment, and the decision that it needs another index.
 //!
 //! An index is requested once the scans that it would have saved have cost as much as its build.
 
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::key_index::MAX_INDEXED_BLOCK_COUNT;
 use crate::layout::ColumnFormat;
-use crate::{KeyHashes, KeyIndex, RowIndex, Segment, Summary};
+use crate::{KeyHashes, KeyIndex, Segment, Summary};
 
 /// Building an index on packed integers takes as long as this many scans. Other formats are so slow
 /// to decode that it takes about one.
@@ -29,30 +29,15 @@ pub type IndexListener = Arc<dyn Fn() + Send + Sync>;
 #[derive(Default)]
 pub(crate) struct IndexSet {
     /// Keyed by the indexed columns.
-    states: Mutex<BTreeMap<Vec<usize>, IndexState<KeyIndex>>>,
-    row_index_states: Mutex<BTreeMap<usize, IndexState<RowIndex>>>,
+    states: Mutex<BTreeMap<Vec<usize>, IndexState>>,
     summary: Mutex<Option<Arc<Summary>>>,
     listener: Mutex<Option<IndexListener>>,
 }
 
-enum IndexState<Index> {
+enum IndexState {
     Absent { scanned_block_count: usize },
     Requested,
-    Present(Index),
-}
-
-impl<Index> IndexState<Index> {
-    /// Returns true, and starts a new count, if the scans have now read about `build_block_count` blocks.
-    fn add_scan_cost(&mut self, block_count: usize, build_block_count: usize) -> bool {
-        let Self::Absent { scanned_block_count } = self else { return false };
-        *scanned_block_count += block_count;
-        // Zone maps exclude a few blocks even of random keys.
-        let is_repaid = *scanned_block_count >= build_block_count * 7 / 8;
-        if is_repaid {
-            *scanned_block_count = 0;
-        }
-        is_repaid
-    }
+    Present(KeyIndex),
 }
 
 impl Segment {
@@ -169,7 +154,7 @@ impl Segment {
         requests.map(|(columns, _)| columns).collect()
     }
 
-    /// Returns true if the scans have now cost as much as a build.
+    /// Returns true, and starts a new count, if the scans have now cost as much as a build.
     fn add_scan_cost(&self, columns: &[usize], block_count: usize) -> bool {
         let (min_block_count, build_scan_count) = if self.are_columns_packed(columns) {
             (MIN_PACKED_BLOCK_COUNT, PACKED_BUILD_SCAN_COUNT)
@@ -182,40 +167,14 @@ impl Segment {
         let mut states = self.indexes.states.lock();
         let state =
             states.entry(columns.to_vec()).or_insert(IndexState::Absent { scanned_block_count: 0 });
-        state.add_scan_cost(block_count, build_scan_count * self.block_count())
-    }
-
-    pub fn attach_row_index(&self, column: usize, index: RowIndex) {
-        self.indexes.row_index_states.lock().insert(column, IndexState::Present(index));
-    }
-
-    pub(crate) fn get_row_index(&self, column: usize) -> Option<RowIndex> {
-        match self.indexes.row_index_states.lock().get(&column)? {
-            IndexState::Present(index) => Some(index.clone()),
-            IndexState::Absent { .. } | IndexState::Requested => None,
+        let IndexState::Absent { scanned_block_count } = state else { return false };
+        *scanned_block_count += block_count;
+        // Zone maps exclude a few blocks even of random keys.
+        let is_repaid = *scanned_block_count >= build_scan_count * self.block_count() * 7 / 8;
+        if is_repaid {
+            *scanned_block_count = 0;
         }
-    }
-
-    /// As [`Self::take_index_requests`], for row indexes.
-    pub fn take_row_index_requests(&self) -> Vec<usize> {
-        let mut states = self.indexes.row_index_states.lock();
-        let requests = states.extract_if(.., |_, state| matches!(state, IndexState::Requested));
-        requests.map(|(column, _)| column).collect()
-    }
-
-    /// Charges the scan of one block of `column` to its missing row index.
-    pub(crate) fn add_code_scan_cost(&self, column: usize) {
-        let mut states = self.indexes.row_index_states.lock();
-        let state = states.entry(column).or_insert(IndexState::Absent { scanned_block_count: 0 });
-        if state.add_scan_cost(1, PACKED_BUILD_SCAN_COUNT * self.block_count()) {
-            drop(states);
-            self.request_row_index(column);
-        }
-    }
-
-    pub(crate) fn request_row_index(&self, column: usize) {
-        self.indexes.row_index_states.lock().insert(column, IndexState::Requested);
-        self.notify_listener();
+        is_repaid
     }
 
     fn request_index(&self, columns: &[usize]) {

@@ -178,13 +178,6 @@ async fn sorted_segments_keep_every_answer_through_changes_failover_and_repair()
     drop(node);
     compare_tables(&cluster, HOME, 150).await;
 
-    for meter in 0..10 {
-        run_on_home(&cluster, &format!("SELECT kwh FROM readings WHERE meter = {meter}000")).await;
-    }
-    sleep(Duration::from_secs(1)).await;
-    assert!(
-        cluster.get_disk(HOME).list_files().unwrap().iter().any(|name| name.ends_with(".rows"))
-    );
     change_rows(&cluster, 3).await;
     compare_tables(&cluster, HOME, 20).await;
     let error = cluster.run_sql(HOME, "INSERT INTO readings (id) VALUES (1051)").await.unwrap_err();

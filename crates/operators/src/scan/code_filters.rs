@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use cutwise_expression::{Expr, evaluate_predicate};
-use cutwise_segment::{BLOCK_ROW_COUNT, CodeFilter, CodedColumn, Segment};
+use cutwise_segment::{CodeFilter, CodedColumn, Segment};
 use cutwise_types::{Batch, Column, Result};
 
 use super::list_columns;
@@ -36,8 +36,6 @@ struct ColumnFilter<'a> {
     filter: Option<Rc<CodeFilter>>,
     /// The rows that were tested without `filter`.
     tested_row_count: usize,
-    /// All rows of the segment that pass, if an index has them.
-    indexed_rows: Option<Vec<u32>>,
 }
 
 impl Condition<'_> {
@@ -117,7 +115,7 @@ impl<'a> SegmentFilters<'a> {
         let Some(state) = slot else { return Ok(None) };
         if state.filter.is_none() {
             state.tested_row_count += row_count;
-            if state.tested_row_count < state.column.entry_count && !state.column.has_row_index() {
+            if state.tested_row_count < state.column.entry_count {
                 return Ok(None);
             }
             let Some(filter) =
@@ -127,9 +125,9 @@ impl<'a> SegmentFilters<'a> {
                 return Ok(None);
             };
             scan_filters.store_filter(condition, filter.clone());
-            state.set_filter(filter);
+            state.filter = Some(filter);
         }
-        state.find_rows(block_index)
+        state.filter.as_ref().map(|filter| state.column.find_rows(block_index, filter)).transpose()
     }
 }
 
@@ -141,30 +139,9 @@ impl<'a> ColumnFilter<'a> {
     ) -> Result<Option<Self>> {
         let Some(index) = condition.find_column() else { return Ok(None) };
         Ok(segment.open_coded_column(index)?.map(|column| {
-            let mut state = Self { column, filter: None, tested_row_count: 0, indexed_rows: None };
-            if let Some(filter) =
-                scan_filters.find_filter(condition).filter(|filter| state.column.can_apply(filter))
-            {
-                state.set_filter(filter.clone());
-            }
-            state
+            let filter =
+                scan_filters.find_filter(condition).filter(|filter| column.can_apply(filter));
+            Self { column, filter: filter.cloned(), tested_row_count: 0 }
         }))
-    }
-
-    fn set_filter(&mut self, filter: Rc<CodeFilter>) {
-        self.indexed_rows = self.column.find_indexed_rows(&filter);
-        self.filter = Some(filter);
-    }
-
-    fn find_rows(&self, block_index: usize) -> Result<Option<Vec<u32>>> {
-        let Some(filter) = &self.filter else { return Ok(None) };
-        let Some(rows) = &self.indexed_rows else {
-            self.column.record_block_scan(filter);
-            return self.column.find_rows(block_index, filter).map(Some);
-        };
-        let start = (block_index * BLOCK_ROW_COUNT) as u32;
-        let offsets =
-            rows[rows.partition_point(|&row| row < start)..].iter().map(|row| row - start);
-        Ok(Some(offsets.take_while(|&offset| offset < BLOCK_ROW_COUNT as u32).collect()))
     }
 }

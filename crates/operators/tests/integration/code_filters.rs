@@ -1,12 +1,11 @@
-//! Filters on the codes of segments, with and without row indexes, select the rows that they select in memory.
+//! Filters on the codes of segments select the rows that they select in memory.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use cutwise_algebra::{JoinKey, JoinKind, Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_operators::LocalContext;
-use cutwise_segment::{Part, PartRows, RowIndex, Segment, TableSnapshot};
+use cutwise_segment::{Part, PartRows, Segment, TableSnapshot};
 use cutwise_types::{Batch, DataType, NodeId, NodeSet, TableId, Value, mix_bits};
 
 use crate::{create_context, get_sorted_rows};
@@ -94,45 +93,17 @@ fn list_plans(column: u32) -> Vec<Plan> {
 }
 
 #[test]
-fn filters_on_codes_and_row_indexes_select_the_same_rows_as_values() {
+fn filters_on_codes_select_the_same_rows_as_values() {
     let batches = [0, 0, 3].map(create_rows);
     let segments = batches.each_ref().map(|batch| Segment::open(Segment::encode(batch)).unwrap());
     let memory = create_loaded_context(&batches.map(PartRows::Memory));
-    let stored = create_loaded_context(&segments.clone().map(PartRows::Segment));
+    let stored = create_loaded_context(&segments.map(PartRows::Segment));
     for column in 0..KEY_COLUMN_COUNT {
-        let plans = list_plans(column);
-        let expected = Vec::from_iter(plans.iter().map(|plan| get_sorted_rows(plan, &memory)));
-        let check_plans = || {
-            for (index, plan) in plans.iter().enumerate() {
-                assert!(
-                    get_sorted_rows(plan, &stored) == expected[index],
-                    "column {column}, plan {index}"
-                );
-            }
-        };
-        let attach_indexes = |damaged_bytes: std::ops::Range<usize>| {
-            for segment in &segments {
-                let mut bytes = RowIndex::encode(segment, column as usize, || Ok(()))
-                    .unwrap()
-                    .unwrap()
-                    .to_vec();
-                bytes[damaged_bytes.clone()].fill(0);
-                let file = Arc::new(Bytes::from(bytes));
-                assert!(RowIndex::open_file(file.clone(), segment, 7).is_err());
-                segment.attach_row_index(
-                    column as usize,
-                    RowIndex::open_file(file, segment, column as usize).unwrap(),
-                );
-            }
-        };
-        (0..4).for_each(|_| check_plans());
-        assert_eq!(segments[1].take_row_index_requests(), [column as usize]);
-        attach_indexes(0..0);
-        check_plans();
-        assert!(segments[1].take_row_index_requests().is_empty());
-        attach_indexes(100..200);
-        check_plans();
-        assert_eq!(segments[1].take_row_index_requests(), [column as usize]);
-        attach_indexes(0..0);
+        for (index, plan) in list_plans(column).iter().enumerate() {
+            assert!(
+                get_sorted_rows(plan, &stored) == get_sorted_rows(plan, &memory),
+                "column {column}, plan {index}"
+            );
+        }
     }
 }

@@ -1,10 +1,10 @@
-//! The files of indexes and summaries. They are derived data, so no failure here fails a write or a start.
+//! The files of key indexes and summaries. They are derived data, so no failure here fails a write or a start.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_disk::{Disk, FileReader};
-use cutwise_segment::{KeyIndex, RowIndex, Segment, SegmentId, Summary};
+use cutwise_segment::{KeyIndex, Segment, SegmentId, Summary};
 use cutwise_types::{NodeId, Result};
 
 /// A file that is derived from one segment.
@@ -12,7 +12,6 @@ use cutwise_types::{NodeId, Result};
 pub(crate) enum DerivedFile {
     /// Has the indexed columns.
     KeyIndex(Vec<usize>),
-    RowIndex(usize),
     Summary,
 }
 
@@ -23,7 +22,6 @@ impl DerivedFile {
                 let columns: Vec<String> = columns.iter().map(usize::to_string).collect();
                 format!("fragment-{}-{id}-{}.index", home.0, columns.join("_"))
             }
-            Self::RowIndex(column) => format!("fragment-{}-{id}-{column}.rows", home.0),
             Self::Summary => format!("fragment-{}-{id}.summary", home.0),
         }
     }
@@ -33,10 +31,8 @@ impl DerivedFile {
         let mut fields = name.split(['-', '.']).skip(2);
         let id = SegmentId(u128::from_str_radix(fields.next()?, 16).ok()?);
         let columns = fields.next()?.split('_').map(|column| column.parse().ok());
-        let columns: Vec<usize> = columns.collect::<Option<_>>().unwrap_or_default();
-        let row_index = columns.first().copied().map(Self::RowIndex);
-        let mut files = [Self::Summary, Self::KeyIndex(columns)].into_iter().chain(row_index);
-        Some((id, files.find(|file| name == file.get_name(home, id))?))
+        let file = columns.collect::<Option<_>>().map_or(Self::Summary, Self::KeyIndex);
+        (name == file.get_name(home, id)).then_some((id, file))
     }
 
     /// Writes the file, and attaches its mapping to `segment`. Blocking.
@@ -57,7 +53,6 @@ impl DerivedFile {
         let content: Arc<dyn FileReader> = Arc::new(disk.read_file(name)?.unwrap_or_default());
         match self {
             Self::KeyIndex(columns) => KeyIndex::open_file(content, segment, columns)?.verify()?,
-            Self::RowIndex(column) => RowIndex::open_file(content, segment, *column)?.verify()?,
             Self::Summary => Summary::open_file(content, segment)?.verify()?,
         }
         self.attach_file(disk, name, segment)
@@ -68,9 +63,6 @@ impl DerivedFile {
         match self {
             Self::KeyIndex(columns) => {
                 segment.attach_index(columns, KeyIndex::open_file(file, segment, columns)?)
-            }
-            Self::RowIndex(column) => {
-                segment.attach_row_index(*column, RowIndex::open_file(file, segment, *column)?)
             }
             Self::Summary => segment.attach_summary(Summary::open_file(file, segment)?),
         }

@@ -38,9 +38,6 @@ pub(crate) async fn run_indexer(context: Arc<Context>, copy: Arc<LocalCopy>) {
                 for columns in requests {
                     copy.segments.build_index(segment, &columns).await;
                 }
-                for column in segment.take_row_index_requests() {
-                    copy.segments.build_row_index(segment, column).await;
-                }
             }
         }
     }

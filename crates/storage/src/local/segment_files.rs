@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_disk::Disk;
 use cutwise_runtime::{check_cancellation, run_blocking, run_compute, yield_if_preempted};
-use cutwise_segment::{KeyIndex, RowIndex, Segment, SegmentId, Summary};
+use cutwise_segment::{KeyIndex, Segment, SegmentId, Summary};
 use cutwise_types::{Error, NodeId, Result, SqlState, TableSchema};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
@@ -160,12 +160,6 @@ impl SegmentFiles {
             };
             self.build_derived_file(segment, file, encode).await;
         }
-    }
-
-    /// As [`Self::build_index`].
-    pub async fn build_row_index(&self, segment: &Segment, column: usize) {
-        let encode = move |segment: &Segment| RowIndex::encode(segment, column, check_progress);
-        self.build_derived_file(segment, DerivedFile::RowIndex(column), encode).await;
     }
 
     /// As [`Self::build_index`].
