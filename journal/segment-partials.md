@@ -64,3 +64,4 @@ A replica does not keep its home's partials warm. That would triple the CPU of e
 save one scan for each shape after a failover.
 
 Fragments of over 8 million rows were later made an exception; see job-protocol.md.
+That exception was removed again; see stored-summaries.md.
