@@ -160,7 +160,7 @@ impl<W: Weight> LocalStage<W> {
                 let model = Model::concatenate(summaries.iter(), Clone::clone, &cache.memory)?;
                 let forest = compile_forest(context, model)?;
                 Ok(Self {
-                    version: Version::from_content(&(shared_codes, sections.compute_version()?)),
+                    version: Version::from_content(&(shared_codes, sections.get_root_versions())),
                     root: Expansion::new(forest, sections.get_roots(), summaries, &cache.memory)?,
                     sections: Some(sections),
                 })
@@ -200,7 +200,7 @@ impl<W: Weight> LocalStage<W> {
         let sections = self.sections.as_ref().expect("a stage with children has sections");
         let slot = context.get_slot(Role::Section { slot_index: section % SECTION_SLOT_COUNT });
         context.input.cache.get_or_build(slot, sections.identify_section(section), || {
-            sections.expand_section(section, &context.input.cache.memory)
+            sections.expand_section(section)
         })
     }
 

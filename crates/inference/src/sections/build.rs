@@ -79,14 +79,12 @@ impl SectionFile {
             level = level.end..assembler.sections.len();
         }
         let Assembler { mut writer, sections, variable_sections, .. } = assembler;
-        let invalid_sections = sections.iter().positions(|section| section.summary.is_none());
         writer.append_footer(&Footer {
             column_indexes: fragment.column_indexes,
             row_ids: fragment.snapshot.list_live_row_ids(),
             range_digests,
             source_parts: fragment.snapshot.parts.iter().map(identify_part).collect(),
             roots: level.map(|section| section as u32).collect(),
-            invalid_sections: invalid_sections.map(|section| section as u32).collect(),
             sections,
             variable_sections,
             factor_sections,

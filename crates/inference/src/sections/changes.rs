@@ -13,12 +13,11 @@ use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_types::Result;
 use foldhash::HashMap;
 use roaring::RoaringTreemap;
-use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::added_rows::AddedRows;
 use super::layout::SectionFile;
 use crate::runs::ModelFragment;
-use crate::wire::Version;
 
 /// Ascending ids of deleted rows, each with its section.
 pub struct DeletedRows {
@@ -26,23 +25,25 @@ pub struct DeletedRows {
     _reservation: Reservation,
 }
 
-#[derive(Default, Serialize)]
-pub struct SectionChange {
-    /// In ascending order.
-    pub deleted_row_ids: Vec<u64>,
-    /// The sum of the hashes of the added runs.
-    added_digest: u128,
-    /// The variables that join the boundary, because another section or node may have them.
-    pub opened_codes: BTreeSet<KeyCode>,
-    /// Those of the changes of its children.
-    child_versions: Vec<(u32, Version)>,
+pub struct Changes {
+    /// For each section, a hash of its changes and of those of its descendants, or 0 without any.
+    digests: Vec<u128>,
+    deleted_rows: Arc<DeletedRows>,
+    added_blocks: Vec<Arc<AddedRows>>,
+    /// By section, the variables that join its boundary, because another section or node may have them.
+    opened_codes: HashMap<u32, BTreeSet<KeyCode>>,
+    _reservation: Reservation,
 }
 
-pub struct Changes {
-    /// Has every ancestor of a changed section.
-    pub sections: HashMap<u32, SectionChange>,
-    added_blocks: Vec<Arc<AddedRows>>,
-    _reservation: Reservation,
+/// Separates the kinds of terms of a digest.
+enum Term {
+    DeletedRow,
+    OpenedCode,
+    Child,
+}
+
+fn hash_term(term: Term, value: u128) -> u128 {
+    xxh3_128_with_seed(&value.to_le_bytes(), term as u64)
 }
 
 impl Changes {
@@ -54,43 +55,56 @@ impl Changes {
         shared_codes: &[KeyCode],
         memory: &MemoryBudget,
     ) -> Result<Self> {
-        let mut sections = HashMap::<u32, SectionChange>::default();
+        let reservation = memory.reserve(size_of::<u128>() * file.footer.sections.len())?;
+        let mut digests = vec![0u128; file.footer.sections.len()];
+        let mut add_term = |section: u32, hash| {
+            digests[section as usize] = digests[section as usize].wrapping_add(hash);
+        };
         let deleted_rows = file.locate_deleted_rows(&(&file.footer.row_ids - row_ids), memory)?;
-        let reservation = memory.reserve(size_of_val(&deleted_rows.sections[..]))?;
-        for rows in deleted_rows.sections.chunk_by(|left, right| left.1 == right.1) {
-            let change = sections.entry(rows[0].1).or_default();
-            change.deleted_row_ids.extend(rows.iter().map(|row| row.0));
+        for &(row_id, section) in &deleted_rows.sections {
+            add_term(section, hash_term(Term::DeletedRow, row_id.into()));
         }
         let snapshot = &fragment.snapshot.select_row_ids(&(row_ids - &file.footer.row_ids));
         let added_blocks =
             file.assign_added_rows(ModelFragment { snapshot, ..fragment }, memory)?;
-        let (mut locator, mut opened_codes) = (file.open_variable_locator(), Vec::new());
+        let (mut locator, mut openings) = (file.open_variable_locator(), Vec::new());
         for &code in shared_codes {
-            opened_codes.extend(locator.find_section(code)?.map(|section| (section, code)));
+            openings.extend(locator.find_section(code)?.map(|section| (section, code)));
         }
         for block in &added_blocks {
-            for runs in &block.sections {
-                let digest = &mut sections.entry(runs.section).or_default().added_digest;
-                *digest = digest.wrapping_add(runs.digest);
-            }
-            opened_codes.extend(&block.opened_codes);
+            block.sections.iter().for_each(|runs| add_term(runs.section, runs.digest));
+            openings.extend(&block.opened_codes);
         }
-        let get_parent = |&section: &u32| file.get_section(section).parent;
-        for (section, code) in opened_codes {
-            for ancestor in successors(Some(section), get_parent) {
-                sections.entry(ancestor).or_default().opened_codes.insert(code);
+        let mut opened_codes = HashMap::<u32, BTreeSet<KeyCode>>::default();
+        for (section, code) in openings {
+            for ancestor in successors(Some(section), |&section| file.get_section(section).parent) {
+                if opened_codes.entry(ancestor).or_default().insert(code) {
+                    add_term(ancestor, hash_term(Term::OpenedCode, code as u128));
+                }
             }
         }
         // A parent has a greater index than its children.
-        let mut pending = BTreeSet::from_iter(sections.keys().copied());
-        while let Some(section) = pending.pop_first() {
-            if let Some(parent) = get_parent(&section) {
-                let version = Version::from_content(&sections[&section]);
-                sections.entry(parent).or_default().child_versions.push((section, version));
-                pending.insert(parent);
+        for (section, layout) in file.footer.sections.iter().enumerate() {
+            if let (Some(parent), digest @ 1..) = (layout.parent, digests[section]) {
+                let hash = hash_term(Term::Child, digest.wrapping_add(section as u128));
+                digests[parent as usize] = digests[parent as usize].wrapping_add(hash);
             }
         }
-        Ok(Self { sections, added_blocks, _reservation: reservation })
+        Ok(Self { digests, deleted_rows, added_blocks, opened_codes, _reservation: reservation })
+    }
+
+    pub fn get_digest(&self, section: u32) -> u128 {
+        self.digests[section as usize]
+    }
+
+    /// In ascending order.
+    pub fn list_deleted_row_ids(&self, section: u32) -> Vec<u64> {
+        let rows = self.deleted_rows.sections.iter().filter(|row| row.1 == section);
+        if self.get_digest(section) == 0 { Vec::new() } else { rows.map(|row| row.0).collect() }
+    }
+
+    pub fn get_opened_codes(&self, section: u32) -> &BTreeSet<KeyCode> {
+        self.opened_codes.get(&section).unwrap_or(const { &BTreeSet::new() })
     }
 
     pub fn iterate_added_runs(&self, section: u32) -> impl Iterator<Item = &[u8]> {

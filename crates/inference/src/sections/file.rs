@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The last byte is the format version. A file of another version is built again.
-const HEADER: &[u8] = b"CWMS\x05";
+const HEADER: &[u8] = b"CWMS\x06";
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 /// The offset and the checksum of the footer.
 const TRAILER_BYTES: usize = 16;

@@ -1,7 +1,6 @@
 //! The sections of one snapshot in one attempt: those of the section file, with the writes since it
 //! was built.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +9,7 @@ use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_types::{Error, Result};
 use itertools::Itertools;
 
-use super::changes::{Changes, SectionChange};
+use super::changes::Changes;
 use super::compile::{SectionCompiler, SectionInput, decode_summary, encode_summary};
 use super::layout::SectionFile;
 use super::summaries::ChangedSummaries;
@@ -27,7 +26,10 @@ pub struct SectionedFragment {
     /// Empty unless the attempt is conditioned.
     evidence: Vec<(String, i32)>,
     /// Those that the file lacks.
-    summaries: BTreeMap<u32, Bytes>,
+    summaries: Arc<ChangedSummaries>,
+    /// Those of the summaries of the roots.
+    root_versions: Vec<Version>,
+    memory: MemoryBudget,
     reservation: Reservation,
 }
 
@@ -75,38 +77,28 @@ impl SectionedFragment {
         earlier: Option<&Self>,
         memory: &MemoryBudget,
     ) -> Result<Self> {
-        let (evidence, summaries, reservation) =
-            (evidence.to_vec(), BTreeMap::new(), memory.create_reservation());
-        let mut fragment =
-            Self { file: file.clone(), changes, attempt, evidence, summaries, reservation };
-        let (known, sections) = if attempt == Attempt::FIRST {
-            let sections = fragment.changes.sections.keys().chain(&file.footer.invalid_sections);
-            (&file.changed_summaries, sections.copied().sorted_unstable().dedup().collect_vec())
-        } else {
-            let summaries = earlier.into_iter().flat_map(|earlier| {
-                (earlier.summaries.iter())
-                    .map(|(&section, summary)| (earlier.identify_section(section), summary.clone()))
-            });
-            (
-                &ChangedSummaries::new(summaries.collect()),
-                (0..file.footer.sections.len() as u32).collect(),
-            )
+        let summaries = match earlier {
+            _ if attempt == Attempt::FIRST => file.changed_summaries.clone(),
+            Some(earlier) if earlier.file.version == file.version => earlier.summaries.clone(),
+            _ => Arc::default(),
         };
-        let mut unused_versions = known.list_versions();
-        for section in sections {
-            let version = fragment.identify_section(section);
-            unused_versions.remove(&version);
-            let summary = known.get_or_compute(version, || {
-                fragment.compile_section::<W, _>(section, memory, |compiler, input| {
-                    compiler.compute_summary(&input)
-                })
-            })?;
-            if attempt != Attempt::FIRST {
-                fragment.reservation.grow(summary.len())?;
-            }
-            fragment.summaries.insert(section, summary);
+        let mut fragment = Self {
+            file,
+            changes,
+            attempt,
+            evidence: evidence.to_vec(),
+            summaries,
+            root_versions: Vec::new(),
+            memory: memory.clone(),
+            reservation: memory.create_reservation(),
+        };
+        let identify_summary =
+            |&section: &u32| Ok(Version::from_content(&fragment.fetch_summary::<W>(section)?));
+        fragment.root_versions =
+            fragment.get_roots().iter().map(identify_summary).collect::<Result<_>>()?;
+        if attempt != Attempt::FIRST {
+            fragment.reservation.grow(fragment.summaries.count_bytes())?;
         }
-        known.remove_versions(&unused_versions);
         Ok(fragment)
     }
 
@@ -119,30 +111,36 @@ impl SectionedFragment {
         self.file.get_section(section).parent
     }
 
-    fn read_summary(&self, section: u32) -> Result<Bytes> {
-        match (self.summaries.get(&section), &self.file.get_section(section).summary) {
-            (Some(summary), _) => Ok(summary.clone()),
-            (None, Some(extent)) => extent.read_bytes(&self.file.content),
-            (None, None) => Err(Error::corrupted(format!("section {section} has no summary"))),
+    /// Descends only into the children whose changes no earlier call has summarized.
+    fn fetch_summary<W: Weight>(&self, section: u32) -> Result<Bytes> {
+        match &self.file.get_section(section).summary {
+            Some(extent)
+                if self.attempt == Attempt::FIRST && self.changes.get_digest(section) == 0 =>
+            {
+                extent.read_bytes(&self.file.content)
+            }
+            _ => self.summaries.get_or_compute(section, self.identify_section(section), || {
+                self.compile_section::<W, _>(section, |compiler, input| {
+                    compiler.compute_summary(&input)
+                })
+            }),
         }
     }
 
     pub fn load_summaries<W: Weight>(&self, sections: &[u32]) -> Result<Vec<Arc<Model<W>>>> {
-        let load_summary = |&section| decode_summary(&self.read_summary(section)?, self.attempt);
+        let load_summary =
+            |&section| decode_summary(&self.fetch_summary::<W>(section)?, self.attempt);
         sections.iter().map(load_summary).collect()
     }
 
-    /// Identifies the summaries of the roots.
-    pub fn compute_version(&self) -> Result<Version> {
-        let summaries = self.get_roots().iter().map(|&section| self.read_summary(section));
-        let versions = summaries.map_ok(|summary| Version::from_content(&summary));
-        Ok(Version::from_content(&versions.collect::<Result<Vec<_>>>()?))
+    pub fn get_root_versions(&self) -> &[Version] {
+        &self.root_versions
     }
 
     /// Identifies the rows, the boundary and the arithmetic of `section`.
     pub fn identify_section(&self, section: u32) -> Version {
-        let change = self.changes.sections.get(&section);
-        Version::from_content(&(self.file.version, section, change, self.attempt, &self.evidence))
+        let digest = self.changes.get_digest(section);
+        Version::from_content(&(self.file.version, section, digest, self.attempt, &self.evidence))
     }
 
     /// Returns the lowest section that may eliminate the variable `name`. Its ancestors may too.
@@ -151,44 +149,43 @@ impl SectionedFragment {
     }
 
     /// Returns the forest whose residual is the summary of `section`.
-    pub fn expand_section<W: Weight>(
-        &self,
-        section: u32,
-        memory: &MemoryBudget,
-    ) -> Result<Arc<Expansion<W>>> {
-        self.compile_section(section, memory, |compiler, input| {
+    pub fn expand_section<W: Weight>(&self, section: u32) -> Result<Arc<Expansion<W>>> {
+        self.compile_section(section, |compiler, input| {
             let forest = compiler.build_forest(&input)?;
             // Another release may have chosen another elimination order.
-            if encode_summary(&forest.residual) != self.read_summary(section)? {
+            if encode_summary(&forest.residual) != self.fetch_summary::<W>(section)? {
                 return Err(Error::corrupted(format!(
                     "section {section} does not match its summary"
                 )));
             }
             let summaries =
                 if let SectionInput::Summaries(list) = input { list } else { Vec::new() };
-            Expansion::new(forest, &self.file.get_section(section).children, summaries, memory)
+            Expansion::new(
+                forest,
+                &self.file.get_section(section).children,
+                summaries,
+                &self.memory,
+            )
         })
     }
 
     fn compile_section<W: Weight, T>(
         &self,
         section: u32,
-        memory: &MemoryBudget,
         compile: impl FnOnce(SectionCompiler<'_>, SectionInput<W>) -> Result<T>,
     ) -> Result<T> {
-        let (layout, no_change) = (self.file.get_section(section), SectionChange::default());
-        let change = self.changes.sections.get(&section).unwrap_or(&no_change);
+        let (layout, memory) = (self.file.get_section(section), &self.memory);
         let input = if layout.children.is_empty() {
             let stored_runs = layout.read_runs(&self.file.content)?;
             let runs = stored_runs.iter().map(|bytes| &bytes[..]);
             let runs = runs.chain(self.changes.iterate_added_runs(section)).collect_vec();
-            SectionInput::load_rows(&runs, &change.deleted_row_ids, memory)?
+            SectionInput::load_rows(&runs, &self.changes.list_deleted_row_ids(section), memory)?
         } else {
             SectionInput::Summaries(self.load_summaries(&layout.children)?)
         };
         let compiler = SectionCompiler {
             boundary: &layout.read_boundary(&self.file.content)?,
-            opened_codes: &change.opened_codes,
+            opened_codes: self.changes.get_opened_codes(section),
             attempt: self.attempt,
             evidence: &self.evidence,
             memory,

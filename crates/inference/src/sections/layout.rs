@@ -31,8 +31,6 @@ pub struct Footer {
     pub sections: Vec<SectionLayout>,
     /// The sections without a parent.
     pub roots: Vec<u32>,
-    /// The sections without a summary. A query compiles them, and reports the error.
-    pub invalid_sections: Vec<u32>,
     /// For each level, by the code of each variable that only one of its sections has, and several
     /// of each lower level.
     pub variable_sections: Vec<KeyMap>,
@@ -48,6 +46,7 @@ pub struct SectionLayout {
     pub parent: Option<u32>,
     /// The codes of the boundary variables, in ascending order.
     pub boundary: Extent,
+    /// `None` if the section or a descendant is invalid. A query then compiles it, and reports the error.
     pub summary: Option<Extent>,
 }
 
@@ -71,7 +70,7 @@ pub struct SectionFile {
     pub deleted_rows: Mutex<Option<Arc<DeletedRows>>>,
     pub added_blocks: Mutex<AddedBlocks>,
     /// Of [`Attempt::FIRST`](crate::query::Attempt::FIRST).
-    pub changed_summaries: ChangedSummaries,
+    pub changed_summaries: Arc<ChangedSummaries>,
 }
 
 impl SectionFile {
@@ -84,7 +83,7 @@ impl SectionFile {
             compared_rows: Mutex::default(),
             deleted_rows: Mutex::default(),
             added_blocks: Mutex::default(),
-            changed_summaries: ChangedSummaries::default(),
+            changed_summaries: Arc::default(),
         })
     }
 

@@ -169,7 +169,7 @@ impl SectionStore {
             let [file_name, summary_name] = list_file_names(home, table);
             let file = open_content(&*self.disk, &file_name).and_then(SectionFile::open);
             let file = file.map(|file| SectionFile {
-                changed_summaries: ChangedSummaries::read_file(&*self.disk, &summary_name),
+                changed_summaries: ChangedSummaries::read_file(&*self.disk, &summary_name).into(),
                 ..file
             });
             Arc::new(Slot {
