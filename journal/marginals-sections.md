@@ -76,3 +76,34 @@ These runs have 68 to 100 queries. The changes of one row were not measured sepa
 
 The slowest queries still come in stretches, probably beside a rebuild. The benchmark binds the node to one core after its start, so the
 node counts two cores and seldom preempts.
+
+## Nested sections and flat arrays
+
+These figures are CPU times of single runs on a 32-core machine with a load average of 75 to 300, which varied by up to 70% between runs.
+
+A write made the next query decode and compile the summaries of all sections. Patching that forest's messages would have covered only new weights,
+and kept all summaries in memory. Instead, the partitioning is applied again to the sections, so a write compiles three small sections.
+
+| Building the file for a random tree of 60 million rows | Seconds |
+| --- | --: |
+| `c8142634`, in a node | 68 |
+| Flat arrays from the decoder, a flat loader and elimination, two scans instead of a spill file | 39 to 51 |
+| Huge pages, prefetch instructions, one buffer for all sections, an inner loop over the summed variable | 24 |
+| Long search levels in ascending order, and the digests below | 22 to 39; 25 in a node |
+
+The changes within one row were not measured separately. **The aim of four times the roofline of 1.7 s is missed by a factor of almost four.** The
+profile is flat: loading, planning and computing sections have about 26%, partitioning 17%, the kernel's page faults and copies 15%, decoding the two scans
+13%, interning 9% and digests 4%. The roofline has no partition, no file and no extended precision. Peeling leaves before the search, and storing
+variable numbers instead of names in sections, would each save about a tenth.
+
+The wrong guess was that allocation was the main cost. Without it, the tree still took twice as long as the chain, mostly in TLB misses.
+
+Two costs appeared only at this size:
+
+- One update makes storage rewrite its segment, and validating that segment read every section with one of its rows. The file now has a digest for each
+  1,024 row ids, which replaces the hashes of its last rows.
+- Under 100 updates a second, queries grew from 0.05 s to 0.25 s in 150 s, because each identified every changed section. With additive digests and a
+  descent from the roots, the fixed cost after 40,000 updates fell from about 75 to about 40 ms. Most of the rest is in the sets of row ids.
+
+A view that changed one factor took 8.3 s, for a scan of the arrays. Flat arrays bring such a scan from 17 s to 2.0 s, and looking the factor up in the
+sections brings the query to 0.05 s. A cache of each segment's changed rows was not built, because it would not help a first run.

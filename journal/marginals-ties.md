@@ -21,3 +21,18 @@ be the other neighbour of that midpoint. The Mersenne prime 2^61 - 1 would be fa
 would count as zero. The prime is fixed, because section files store residues.
 
 Near ties were not in the first plan. Evidence 100 steps below a tied target moves it by about 2^-150, so they are as common as ties.
+
+## Measurements
+
+Two nodes with 2 million rows each, in chains that start at one root. The times are those of `c8142634` on another machine, and of `656b2d7b`.
+
+| Length of the chains | No tie, s | First tie, before | First tie, after | Tie after a write, before | After |
+| --- | --: | --: | --: | --: | --: |
+| 25 | 0.020 | 1.2 | 0.019 | 1.1 | 0.027 |
+| 1,000 | 0.021 | 4.5 | 0.023 | 4.3 | 0.026 |
+| 10,000 | 0.022 | refused | 0.016 | refused | 0.032 |
+
+A query without a tie takes 0.026 to 0.030 s after a write. The residues add 8 bytes to each inexact weight: the first query of the 640-node model in
+marginals.md puts 38 kB on its busiest link instead of 28 kB, and later ones 1.5 to 2.5 kB instead of 1.1 to 1.8 kB. In a Bayesian network on 640
+nodes, a query after an update below all shared variables on every node puts 1.7 to 2.9 kB there, and after an update of every shared factor 12 to 13 kB
+(`measure_link_bytes_of_a_bayesian_network_under_updates`).
