@@ -1,7 +1,10 @@
 //! Recognizes the expressions that keep the order of a time.
 
-use cutwise_expression::{ColumnId, DatetimeFunction, Expr, Function};
-use cutwise_types::{DataType, Value};
+use std::cell::RefCell;
+
+use cutwise_expression::{ColumnId, DatetimeFunction, Expr, Function, ZonedFunction};
+use cutwise_types::calendar::TimeUnit;
+use cutwise_types::{DataType, TimeZone, Value};
 
 /// Returns the column of which `expr` is a nondecreasing function that is NULL only for NULL. Both
 /// are integers, dates or timestamps.
@@ -28,7 +31,58 @@ pub fn find_time_column(expr: &Expr) -> Option<ColumnId> {
         (Datetime(DateBin), [stride, source, origin]) if is_value(stride) && is_value(origin) => {
             source
         }
+        (Function::Zoned(ZonedFunction::DateTrunc), [unit, source, zone])
+            if keeps_order_in_zone(unit, zone) == Some(true) =>
+        {
+            source
+        }
         _ => return None,
     };
     find_time_column(source)
+}
+
+fn keeps_order_in_zone(unit: &Expr, zone: &Expr) -> Option<bool> {
+    thread_local! {
+        /// The planner asks for each alternative, and a zone has hundreds of transitions.
+        static LAST_RESULT: RefCell<Option<(TimeUnit, String, bool)>> = const { RefCell::new(None) };
+    }
+    let unit = TimeUnit::from_name(&unit.as_literal()?.as_text()?.to_ascii_lowercase())?;
+    let name = zone.as_literal()?.as_text()?;
+    LAST_RESULT.with_borrow_mut(|last| {
+        if last.as_ref().is_none_or(|last| last.0 != unit || last.1 != name) {
+            *last = Some((
+                unit,
+                name.into(),
+                TimeZone::from_specification(name).ok()?.keeps_order_of_truncations(unit),
+            ));
+        }
+        last.as_ref().map(|last| last.2)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_truncation_keeps_the_order_unless_its_zone_repeats_a_midnight() {
+        for (unit, zone, expected) in [
+            ("hour", "Europe/Berlin", true),
+            ("day", "America/New_York", true),
+            ("month", "Asia/Kolkata", true),
+            ("day", "America/St_Johns", false),
+        ] {
+            let arguments = vec![
+                Expr::text(unit),
+                Expr::column(ColumnId(3), DataType::TimestampTz),
+                Expr::text(zone),
+            ];
+            let bucket = Expr::call(
+                Function::Zoned(ZonedFunction::DateTrunc),
+                arguments,
+                DataType::TimestampTz,
+            );
+            assert_eq!(find_time_column(&bucket).is_some(), expected, "{unit} in {zone}");
+        }
+    }
 }

@@ -18,7 +18,8 @@ use crate::runtime_filter::{RuntimeFilter, translate_filters};
 use crate::scan::ScanPipeline;
 use crate::sort::stream_sort;
 use crate::stream::{
-    Flow, Input, Sink, emit_batch, emit_chunks, evaluate_in_slices, slice_stream, try_continue,
+    CHUNK_ROW_COUNT, Flow, Input, Sink, emit_batch, emit_chunks, evaluate_in_slices, slice_stream,
+    try_continue,
 };
 use crate::unnest::stream_unnest;
 use crate::window::stream_window;
@@ -240,8 +241,11 @@ fn stream_filter(
     match input {
         Input::Plan(Plan::Window(window)) => {
             let input = Input::Plan(&window.input);
-            stream_window(window, input, Some(predicate), context, &mut |rows| {
-                emit_chunks(&rows, context, &mut filter_chunk)
+            stream_window(window, input, Some(predicate), context, &mut |rows| match rows.row_count
+                <= 2 * CHUNK_ROW_COUNT
+            {
+                true => filter_chunk(rows),
+                false => emit_chunks(&rows, context, &mut filter_chunk),
             })
         }
         _ => input.stream(context, filters, &mut filter_chunk),

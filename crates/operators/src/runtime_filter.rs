@@ -62,6 +62,17 @@ impl RuntimeFilter {
         if let Condition::Keys(keys) = &self.condition { Some(&keys.values) } else { None }
     }
 
+    /// Whether the filter passes all values but those of a list, and NULL.
+    pub fn excludes_keys(&self) -> bool {
+        matches!(self.condition, Condition::ExcludedKeys(_))
+    }
+
+    /// Whether both filters are copies of one that has or excludes a list of keys.
+    pub fn has_same_keys(&self, other: &Self) -> bool {
+        use Condition::{ExcludedKeys, Keys};
+        matches!((&self.condition, &other.condition), (Keys(left), Keys(right)) | (ExcludedKeys(left), ExcludedKeys(right)) if Rc::ptr_eq(left, right))
+    }
+
     /// Whether a row of the zone can pass.
     pub fn may_pass_zone(&self, zone: &Zone) -> bool {
         match &self.condition {

@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
 
 use crate::calendar::{
-    CivilDate, DAYS_PER_400_YEARS, MICROSECONDS_PER_SECOND, build_timestamp, split_timestamp,
+    CivilDate, DAYS_PER_400_YEARS, MICROSECONDS_PER_SECOND, TimeUnit, build_timestamp,
+    split_timestamp,
 };
 use crate::simd::{find_min_max, map_slice};
 use crate::{DataType, Error, MICROSECONDS_PER_DAY, Result, Value};
@@ -155,6 +156,30 @@ impl TimeZone {
         transition
             .is_none_or(|next| next.timestamp().as_second() - instant.as_second() > length_seconds)
             .then(|| self.get_offset_seconds(start) * MICROSECONDS_PER_SECOND)
+    }
+
+    /// Whether the truncation of a later instant to `unit` of local time is never earlier. It is where
+    /// the clocks were once set back from 00:01 to the previous day.
+    pub fn keeps_order_of_truncations(&self, unit: TimeUnit) -> bool {
+        /// The rules repeat after 2100.
+        const LAST_SECOND: i64 = 4_102_444_800;
+        let width = unit.min(TimeUnit::Day).to_interval().get_total_microseconds() as i64;
+        let mut old_offset = self.rules.to_offset(jiff::Timestamp::MIN).seconds();
+        let transitions = self.rules.following(jiff::Timestamp::MIN);
+        transitions.take_while(|transition| transition.timestamp().as_second() < LAST_SECOND).all(
+            |transition| {
+                let offsets =
+                    [std::mem::replace(&mut old_offset, transition.offset().seconds()), old_offset];
+                let [old_time, new_time] = offsets.map(|offset| {
+                    (transition.timestamp().as_second() + i64::from(offset))
+                        * MICROSECONDS_PER_SECOND
+                });
+                match unit < TimeUnit::Day {
+                    true => new_time.rem_euclid(width) <= (old_time - 1).rem_euclid(width) + 1,
+                    false => new_time.div_euclid(width) >= (old_time - 1).div_euclid(width),
+                }
+            },
+        )
     }
 
     pub fn get_abbreviation(&self, timestamp: i64) -> String {

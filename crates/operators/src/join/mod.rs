@@ -164,7 +164,7 @@ impl<'a> HashJoin<'a> {
             return probe_input.stream_batches(context, &probe_filters, sink);
         }
 
-        if build_side == Side::Right && tests_membership(join) {
+        if build_side == Side::Right && tests_membership(join, &build_keys) {
             let prober = Prober::new(join, build_side, &build_rows, columns, context);
             let mut members = ValueSet::new(build_keys.columns[0].clone());
             return probe_input.stream(context, &probe_filters, &mut |chunk| {
@@ -199,7 +199,9 @@ impl<'a> HashJoin<'a> {
         let join = self.join;
         let create_filter = match join.kind {
             kind if !probe_side.is_preserved(kind) => RuntimeFilter::from_keys,
-            JoinKind::Anti if tests_membership(join) => RuntimeFilter::from_excluded_keys,
+            JoinKind::Anti if tests_membership(join, build_keys) => {
+                RuntimeFilter::from_excluded_keys
+            }
             _ => return Vec::new(),
         };
         let keys = join.keys.iter().zip(probe_side.list_keys(&join.keys)).zip(&build_keys.columns);
@@ -273,8 +275,8 @@ impl<'a> HashJoin<'a> {
 }
 
 /// Whether `join` only asks if the right side has a left row's value.
-fn tests_membership(join: &Join) -> bool {
+fn tests_membership(join: &Join, build_keys: &Batch) -> bool {
     !join.kind.outputs_right_columns()
         && join.residual.is_none()
-        && matches!(join.keys[..], [JoinKey { nulls_equal: false, .. }])
+        && matches!(&join.keys[..], [key] if !key.nulls_equal || build_keys.columns[0].nulls.is_none())
 }

@@ -52,8 +52,8 @@ pub(crate) fn find_join_source<'a>(
             .reserve_state(build_rows.row_count, build_rows.estimate_bytes() + table_bytes / 2)?;
         let build_keys = hash_join.evaluate_keys(build_side, &build_rows)?;
         probe_filters.extend(hash_join.create_filters(probe_side, &build_keys));
-        let mut members =
-            tests_membership(join).then(|| ValueSet::new(build_keys.columns[0].clone()));
+        let mut members = tests_membership(join, &build_keys)
+            .then(|| ValueSet::new(build_keys.columns[0].clone()));
         let mut table = JoinTable::new(&build_keys, Some(&mut build_rows));
         let ignores_repeats = !join.kind.outputs_right_columns() && join.residual.is_none();
         let has_few_repeats = table.get_repeated_keys().is_none_or(|(offsets, _)| {

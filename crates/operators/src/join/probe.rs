@@ -16,8 +16,9 @@ use super::residual::{Residual, ResidualInputs};
 use super::{JoinTable, Side};
 use crate::LocalContext;
 use crate::keys::ABSENT;
+use crate::ordered::remove_rows;
 use crate::relation::take_indexes;
-use crate::stream::{CHUNK_ROW_COUNT, Flow, Sink, emit_chunks, try_continue};
+use crate::stream::{CHUNK_ROW_COUNT, Flow, Sink, emit_batch, emit_chunks, try_continue};
 
 /// A longer list of candidates repays the calls that copy it at once.
 const MAX_PUSHED_CANDIDATE_COUNT: usize = 8;
@@ -258,7 +259,9 @@ impl<'a> Prober<'a> {
         let mut quota = match_limit.unwrap_or(usize::MAX);
         self.match_counts = vec![0; match_limit.map_or(0, |_| chunk.row_count)];
         let (mut pairs, mut unfinished) = (Pairs::default(), Vec::new());
-        for rows in probe_rows.chunks(SEARCH_BATCH_LENGTH) {
+        for rows in
+            ranges.skip_empty_ranges(probe_rows, key_ids, &bounds).chunks(SEARCH_BATCH_LENGTH)
+        {
             for mut cursor in ranges.open_cursors(rows, key_ids, &bounds) {
                 let row = cursor.probe_row;
                 if is_existential && is_build_left {
@@ -398,13 +401,12 @@ impl<'a> Prober<'a> {
         is_matched: &[bool],
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
-        let select_unmatched =
-            || rows.filter(&is_matched.iter().map(|flag| !flag).collect::<Vec<_>>());
+        let select_unmatched = || remove_rows(rows, is_matched);
         match (self.join.kind, side) {
             (JoinKind::Semi, Side::Left) => {
                 emit_chunks(&rows.filter(is_matched), self.context, sink)
             }
-            (JoinKind::Anti, Side::Left) => emit_chunks(&select_unmatched(), self.context, sink),
+            (JoinKind::Anti, Side::Left) => emit_batch(select_unmatched(), sink),
             (JoinKind::Mark(_), Side::Left) => {
                 let mut output = rows.clone();
                 output.columns.push(Arc::new(ColumnData::Boolean(is_matched.to_vec()).into()));

@@ -32,6 +32,8 @@ pub(super) struct RangeIndex<'a> {
     entries: Vec<Entry>,
     /// For each key, the result of its latest search. Probe rows are often in time order.
     hints: Vec<Cursor>,
+    /// For each key, the codes on both sides of its latest upper bound. No entry is between them.
+    gaps: Vec<(i64, i64)>,
     /// For each key, the first entry that may still be a candidate.
     first_entries: Vec<u32>,
     /// If set, a probe row needs only this many matches, and the candidates that tie with them.
@@ -177,6 +179,7 @@ impl<'a> RangeIndex<'a> {
             has_end_codes: end_condition.is_some(),
             sort_codes,
             entries,
+            gaps: vec![(i64::MAX, i64::MIN); hints.len()],
             hints,
             first_entries,
             match_limit: None,
@@ -200,6 +203,29 @@ impl<'a> RangeIndex<'a> {
             });
             codes.unwrap_or_else(|| vec![unbounded; chunk.row_count])
         })
+    }
+
+    /// Returns `probe_rows` without those whose bounds are in the gap that the last search of their key
+    /// found. Many rows in time order fall between two build rows.
+    pub fn skip_empty_ranges(
+        &self,
+        probe_rows: &[u32],
+        key_ids: &[u32],
+        [lower_bounds, upper_bounds]: &[Vec<i64>; 2],
+    ) -> Vec<u32> {
+        if self.lower.is_none() || self.has_end_codes {
+            return probe_rows.to_vec();
+        }
+        let (mut rows, mut count) = (probe_rows.to_vec(), 0);
+        for &row in probe_rows {
+            let (start, end) = self.gaps[key_ids[row as usize] as usize];
+            rows[count] = row;
+            count += usize::from(
+                (lower_bounds[row as usize] <= start) | (upper_bounds[row as usize] >= end),
+            );
+        }
+        rows.truncate(count);
+        rows
     }
 
     /// Returns a cursor for each of `probe_rows`, which index `key_ids` and `bounds`.
@@ -229,6 +255,12 @@ impl<'a> RangeIndex<'a> {
         let candidates = ends.iter().map(|&end| self.entries[end.saturating_sub(1) as usize].row);
         std::hint::black_box(candidates.fold(0, u32::wrapping_add));
         let cursors = rows().zip(starts).zip(ends).map(|(((row, key), start), end)| {
+            if self.lower.is_some() && !self.has_end_codes {
+                let (first, last) = (self.offsets[key] as usize, self.offsets[key + 1] as usize);
+                let (earlier, later) = self.sort_codes[first..last].split_at(end as usize - first);
+                self.gaps[key] =
+                    (*earlier.last().unwrap_or(&i64::MIN), *later.first().unwrap_or(&i64::MAX));
+            }
             self.hints[key] = Cursor { probe_row: row as u32, start, end };
             self.hints[key]
         });

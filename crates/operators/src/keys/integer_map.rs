@@ -4,7 +4,7 @@
 //! again whenever the table must grow. A hashed slot has some bits of its key's hash beside the id,
 //! so a lookup reads a stored key only to confirm a match.
 
-use std::hint::black_box;
+use std::hint::{black_box, select_unpredictable};
 
 use cutwise_types::find_set_indexes;
 use cutwise_types::simd::{find_min_max, gather_clamped, map_pairs, map_slice};
@@ -18,6 +18,8 @@ const MAX_SPAN_PER_KEY: usize = 16;
 /// A larger array misses the cache as a hash table does, and must be four times as dense.
 const MAX_SPARSE_SPAN: usize = 1 << 21;
 const MIN_SLOT_COUNT: usize = 64;
+/// The slots and the keys of a table up to this size fit the second-level cache.
+const CACHED_SLOT_COUNT: usize = 1 << 17;
 const PREFETCHED_KEY_COUNT: usize = 256;
 /// Hash tables up to this size are kept sparser, because a collision costs a mispredicted branch.
 const SPARSE_TABLE_SLOT_COUNT: usize = 1 << 19;
@@ -128,6 +130,9 @@ impl IntegerMap {
         if stored_keys.is_empty() {
             return vec![ABSENT; keys.len()];
         }
+        if slots.len() <= CACHED_SLOT_COUNT {
+            return self.find_cached_ids(keys, hasher);
+        }
         let hashes = map_slice(keys, hash_key);
         let mut entries = gather_clamped(slots, &hashes, move |hash| hasher.get_first_slot(hash));
         let is_collision = move |entry, hash| (entry != ABSENT) & !hasher.has_tag(entry, hash);
@@ -151,6 +156,29 @@ impl IntegerMap {
         for row in
             find_set_indexes(&map_pairs(&differs, &ids, |differs, id| differs & (id != ABSENT)))
         {
+            ids[row as usize] = hasher.probe_slots(slots, stored_keys, keys[row as usize]).1;
+        }
+        ids
+    }
+
+    /// One scalar pass reads each key's first slot, which in a sparse table mostly decides. That is
+    /// faster than vector gathers while the table is in the cache.
+    fn find_cached_ids(&self, keys: &[i64], hasher: SlotHasher) -> Vec<u32> {
+        const COLLISION: u32 = ABSENT - 1;
+        let (slots, stored_keys) = (self.slots.as_slice(), self.keys.as_slice());
+        let (id_mask, last_id) = (slots.len() as u32 - 1, stored_keys.len() as u32 - 1);
+        let mut ids = map_slice(keys, move |key| hasher.get_first_slot(hash_key(key)) as u32);
+        for (id, &key) in ids.iter_mut().zip(keys) {
+            let entry = slots[*id as usize];
+            let found_id = (entry & id_mask).min(last_id);
+            let is_equal = stored_keys[found_id as usize] == key;
+            *id = select_unpredictable(
+                entry == ABSENT,
+                ABSENT,
+                select_unpredictable(is_equal, found_id, COLLISION),
+            );
+        }
+        for row in find_set_indexes(&map_slice(&ids, |id| id == COLLISION)) {
             ids[row as usize] = hasher.probe_slots(slots, stored_keys, keys[row as usize]).1;
         }
         ids

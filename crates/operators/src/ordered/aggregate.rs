@@ -20,7 +20,7 @@ use crate::scan::ScanPipeline;
 use crate::stream::{CHUNK_ROW_COUNT, Flow, Input, Sink};
 
 /// A scan with more rows for each group is left to the partial aggregates of its segments.
-const MAX_SCANNED_ROWS_PER_GROUP: u64 = 24;
+const MAX_SCANNED_ROWS_PER_GROUP: u64 = 12;
 /// Keys that have had no recent group are forgotten when the table is this large.
 const MIN_CLEARED_KEY_COUNT: usize = 1 << 16;
 /// After groups that had about one row each, an optional aggregate passes this many batches through.

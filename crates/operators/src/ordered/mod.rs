@@ -25,6 +25,7 @@ pub(crate) use merge::{RunMerger, count_until, is_ascending};
 pub(crate) use source::{
     OrderSummary, Source, collect_state, is_repeatable, map_rows, open_rows, project_rows,
 };
+pub(crate) use splice::remove_rows;
 pub use streaming::{estimate_streamed_row_count, streams_in_time_order};
 pub(crate) use text_interner::TextInterner;
 pub(crate) use time_groups::TimeGroups;

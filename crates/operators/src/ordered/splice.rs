@@ -3,10 +3,26 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_types::{Batch, Column, ColumnData};
+use cutwise_types::simd::map_slice;
+use cutwise_types::{Batch, Column, ColumnData, find_set_indexes};
 
 /// Some rows of the source with this index.
 pub(super) type Piece = (usize, Range<usize>);
+
+/// Returns the `rows` for which `is_removed` is false.
+pub(crate) fn remove_rows(rows: &Batch, is_removed: &[bool]) -> Batch {
+    const MIN_MEAN_PIECE_LENGTH: usize = 24;
+    let removed_rows = find_set_indexes(is_removed);
+    if MIN_MEAN_PIECE_LENGTH * removed_rows.len() > rows.row_count {
+        return rows.filter(&map_slice(is_removed, |is_removed| !is_removed));
+    }
+    let mut start = 0;
+    let ends = removed_rows.into_iter().map(|row| row as usize).chain([rows.row_count]);
+    splice_rows(
+        &[rows],
+        &Vec::from_iter(ends.map(|end| (0, std::mem::replace(&mut start, end + 1)..end))),
+    )
+}
 
 pub(super) fn splice_rows(sources: &[&Batch], pieces: &[Piece]) -> Batch {
     if let [(source, rows)] = pieces {
@@ -16,6 +32,11 @@ pub(super) fn splice_rows(sources: &[&Batch], pieces: &[Piece]) -> Batch {
     let columns = (0..sources[0].columns.len()).map(|index| {
         let columns = Vec::from_iter(sources.iter().map(|source| &*source.columns[index]));
         Arc::new(splice_column(&columns, pieces, row_count).unwrap_or_else(|| {
+            if let [column] = columns[..] {
+                return column.take(&Vec::from_iter(
+                    pieces.iter().flat_map(|(_, rows)| rows.start as u32..rows.end as u32),
+                ));
+            }
             Column::concatenate(&Vec::from_iter(
                 pieces.iter().map(|(source, rows)| columns[*source].slice(rows.clone())),
             ))

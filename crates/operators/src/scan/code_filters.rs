@@ -16,7 +16,7 @@ use crate::runtime_filter::RuntimeFilter;
 #[derive(Clone, Copy)]
 pub(super) enum Condition<'a> {
     Conjunct(&'a Expr),
-    /// Has [`RuntimeFilter::get_keys`].
+    /// Has or excludes a list of keys.
     Keys(&'a RuntimeFilter),
 }
 
@@ -24,7 +24,7 @@ pub(super) enum Condition<'a> {
 #[derive(Default)]
 pub(super) struct ScanFilters {
     conjuncts: Vec<(Expr, Rc<CodeFilter>)>,
-    keys: Vec<(Arc<Column>, Rc<CodeFilter>)>,
+    keys: Vec<(RuntimeFilter, Rc<CodeFilter>)>,
 }
 
 /// The conditions on one segment. Each must outlive this, because its address identifies it.
@@ -74,8 +74,7 @@ impl ScanFilters {
                 Some(&self.conjuncts.iter().find(|entry| entry.0 == *conjunct)?.1)
             }
             Condition::Keys(filter) => {
-                let keys = filter.get_keys()?;
-                Some(&self.keys.iter().find(|entry| Arc::ptr_eq(&entry.0, keys))?.1)
+                Some(&self.keys.iter().find(|entry| entry.0.has_same_keys(filter))?.1)
             }
         }
     }
@@ -87,9 +86,8 @@ impl ScanFilters {
                 self.conjuncts.push((conjunct.clone(), code_filter));
             }
             Condition::Keys(filter) => {
-                let Some(keys) = filter.get_keys() else { return };
-                self.keys.retain(|entry| !Arc::ptr_eq(&entry.0, keys));
-                self.keys.push((keys.clone(), code_filter));
+                self.keys.retain(|entry| !entry.0.has_same_keys(filter));
+                self.keys.push((filter.clone(), code_filter));
             }
         }
     }
@@ -138,6 +136,12 @@ impl<'a> ColumnFilter<'a> {
         scan_filters: &ScanFilters,
     ) -> Result<Option<Self>> {
         let Some(index) = condition.find_column() else { return Ok(None) };
+        // NULL has no code.
+        if matches!(condition, Condition::Keys(filter) if filter.excludes_keys())
+            && segment.get_zone(index).is_none_or(|zone| zone.null_count > 0)
+        {
+            return Ok(None);
+        }
         Ok(segment.open_coded_column(index)?.map(|column| {
             let filter =
                 scan_filters.find_filter(condition).filter(|filter| column.can_apply(filter));

@@ -342,7 +342,7 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
             if *backoff_count > 0 {
                 *backoff_count -= 1;
             } else if row_count > 0
-                && filter.get_keys().is_some()
+                && !filter.is_threshold()
                 && self.apply_to_codes(Condition::Keys(filter))?
             {
                 if 2 * self.count_selected_rows() > row_count {

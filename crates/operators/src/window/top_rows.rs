@@ -6,16 +6,18 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_algebra::{SortKey, Window, WindowFunction};
-use cutwise_expression::{Expr, evaluate};
+use cutwise_algebra::{Plan, SortKey, Window, WindowFunction};
+use cutwise_expression::{Expr, Function, evaluate};
 use cutwise_types::simd::{map_pairs, map_slice};
-use cutwise_types::{Batch, Column, ColumnData, Result, find_set_indexes};
+use cutwise_types::{Batch, Column, ColumnData, Result, Value, find_set_indexes};
 
 use crate::collector::Collector;
 use crate::keys::{ABSENT, KeyTable};
+use crate::ordered::Source;
 use crate::relation::evaluate_all;
 use crate::relation::take_indexes;
 use crate::runtime_filter::{RuntimeFilter, Threshold};
+use crate::scan::ScanPipeline;
 use crate::sort::{rank_float, rank_prefix};
 use crate::stream::{Flow, Input};
 use crate::{LocalContext, Reservation};
@@ -67,24 +69,69 @@ pub(super) fn stream_top_rows(
         key.expr.as_column().map(|id| RuntimeFilter::from_threshold(id, Threshold::new(key)));
     let max_buffer_bytes = context.resources.limits.table_bytes / 2;
     let mut kept_count = 0;
-    let _ = input.stream(context, scan_hint.as_slice(), &mut |chunk| {
-        let keys = evaluate_all(&window.partition_by, &columns, &chunk)?;
-        let ranks = state.rank_values(&*evaluate(&key.expr, &columns, &chunk)?, key);
-        state.add_rows(&chunk, &keys, ranks)?;
-        let slack = BUFFER_SLACK.min(context.resources.limits.batch_row_count);
-        if state.buffer.row_count() > 2 * kept_count + slack
-            || state.buffer.byte_count() > max_buffer_bytes
-        {
-            state.filter_buffer()?;
-            if state.buffer.byte_count() > max_buffer_bytes * 2 / 3 {
-                state.flush_buffer(consume)?;
-            }
-            kept_count = state.buffer.row_count();
+    let periods = split_into_periods(window, input, context);
+    let inputs =
+        periods.as_ref().map_or(vec![input], |periods| periods.iter().map(Input::Plan).collect());
+    for (index, input) in inputs.into_iter().enumerate() {
+        let mut filters = Vec::from_iter(scan_hint.clone());
+        if let (1.., [Expr::Column(field)]) = (index, &window.partition_by[..]) {
+            filters.push(RuntimeFilter::from_excluded_keys(field.id, state.list_complete_keys()));
         }
-        Ok(Flow::Continue(()))
-    })?;
+        let _ = input.stream(context, &filters, &mut |chunk| {
+            let keys = evaluate_all(&window.partition_by, &columns, &chunk)?;
+            let ranks = state.rank_values(&*evaluate(&key.expr, &columns, &chunk)?, key);
+            state.add_rows(&chunk, &keys, ranks)?;
+            let slack = BUFFER_SLACK.min(context.resources.limits.batch_row_count);
+            if state.buffer.row_count() > 2 * kept_count + slack
+                || state.buffer.byte_count() > max_buffer_bytes
+            {
+                state.filter_buffer()?;
+                if state.buffer.byte_count() > max_buffer_bytes * 2 / 3 {
+                    state.flush_buffer(consume)?;
+                }
+                kept_count = state.buffer.row_count();
+            }
+            Ok(Flow::Continue(()))
+        })?;
+    }
     state.filter_buffer()?;
     state.flush_buffer(consume)
+}
+
+/// Divides a scan that is in the order of the first sort key into periods of growing length, from the
+/// best times on. A key that has its rows after one period needs no row of the later ones.
+fn split_into_periods(
+    window: &Window,
+    input: Input<'_>,
+    context: &LocalContext,
+) -> Option<Vec<Plan>> {
+    /// Each period ends after this fraction of the rows.
+    const END_DIVISORS: [usize; 2] = [64, 8];
+    let (Input::Plan(plan), [Expr::Column(_)], key) =
+        (input, &window.partition_by[..], &window.order_by[0])
+    else {
+        return None;
+    };
+    ScanPipeline::from_plan(plan, context)?;
+    let mut times = Source::find_large(input, key.expr.as_column()?, context)?.summary.sample_times;
+    let (mut is_within, mut is_beyond) = (Function::LessOrEqual, Function::Greater);
+    if key.is_descending {
+        times.reverse();
+        (is_within, is_beyond) = (Function::GreaterOrEqual, Function::Less);
+    }
+    let (mut periods, mut remainder) = (Vec::new(), plan.clone());
+    for divisor in END_DIVISORS {
+        let end = Expr::literal(
+            Value::Integer(*times.get(times.len().div_ceil(divisor))?),
+            key.expr.get_type().clone(),
+        );
+        let compare = |function| Expr::predicate(function, vec![key.expr.clone(), end.clone()]);
+        let is_null = Expr::predicate(Function::IsNull, vec![key.expr.clone()]);
+        periods.push(remainder.clone().filter(Expr::join_disjuncts([compare(is_within), is_null])));
+        remainder = remainder.filter(compare(is_beyond));
+    }
+    periods.push(remainder);
+    Some(periods)
 }
 
 /// No row of the first `group_count` groups qualifies with more than `rank`. Rows in time order soon
@@ -137,6 +184,17 @@ impl TopRows<'_> {
         rows.columns
             .extend([ranks, groups].map(|values| Arc::new(ColumnData::Integer(values).into())));
         self.buffer.add_rows(rows)
+    }
+
+    /// Returns the keys that have `limit.count` ranks. The partition has one key.
+    fn list_complete_keys(&self) -> Arc<Column> {
+        let worst_ranks =
+            self.best_ranks.iter().skip(self.limit.count - 1).step_by(self.limit.count);
+        self.groups
+            .build_keys()
+            .filter(&Vec::from_iter(worst_ranks.map(|&rank| rank < i64::MAX)))
+            .columns
+            .remove(0)
     }
 
     fn refresh_cutoff(&mut self, new_row_count: usize) {

@@ -348,6 +348,23 @@ impl Generator {
         Plan::Window(Box::new(Window { input, partition_by, order_by, tie_breakers, calls }))
     }
 
+    fn select_first_rows(&mut self, input: Plan) -> Plan {
+        use WindowFunction::{DenseRank, Rank, RowNumber};
+        let (columns, id) = (list_columns(&input), self.allocator.allocate_id());
+        let key = SortKey {
+            expr: columns[0].clone(),
+            is_descending: self.rng.random(),
+            nulls_first: self.rng.random(),
+        };
+        let calls =
+            vec![(id, WindowCall::rank_rows(self.choose_item(&[RowNumber, Rank, DenseRank])))];
+        let (partition_by, limit) = (self.generate_keys(&columns), self.rng.random_range(1..4));
+        let window =
+            Window { input, partition_by, order_by: vec![key], tie_breakers: Vec::new(), calls };
+        let operands = vec![Expr::column(id, DataType::BigInt), Expr::bigint(limit)];
+        Plan::Window(Box::new(window)).filter(Expr::predicate(Function::LessOrEqual, operands))
+    }
+
     fn add_aggregate(&mut self, input: Plan) -> Plan {
         let columns = list_columns(&input);
         let mut keys = self.generate_keys(&columns);
@@ -482,9 +499,10 @@ impl Generator {
     fn generate_plan(&mut self, allows_joins: bool) -> Plan {
         let depth = self.rng.random_range(0..3);
         let input = self.generate_input(depth);
-        match self.rng.random_range(0..3 + u32::from(allows_joins) * 2) {
+        match self.rng.random_range(0..4 + u32::from(allows_joins) * 2) {
             0 | 1 => self.add_window(input),
             2 => self.add_aggregate(input),
+            3 => self.select_first_rows(input),
             _ => {
                 let right = self.generate_input(depth.min(1));
                 self.add_join(input, right)
@@ -547,7 +565,7 @@ fn check_seed(seed: u64, row_count: i64, part_length: usize, plan_count: usize) 
 #[test]
 fn plans_over_many_small_parts_match_the_general_operators() {
     let seed_count =
-        std::env::var("CUTWISE_SEED_COUNT").map_or(120, |count| count.parse().unwrap());
+        std::env::var("CUTWISE_SEED_COUNT").map_or(140, |count| count.parse().unwrap());
     let plans = Vec::from_iter(
         (0..seed_count).flat_map(|seed| check_seed(seed, 240, 5 + seed as usize % 40, 8)),
     );
