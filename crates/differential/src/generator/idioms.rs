@@ -45,6 +45,18 @@ const IDIOMS: &[&str] = &[
      ORDER BY r.{time}{direction}, r.b{direction} LIMIT 1)) FROM {rows l} GROUP BY 1",
     "SELECT l.id, (SELECT max(r.{time}) FROM {rows r} WHERE l.{key} = r.a \
      AND r.{time} {comparison} l.b) FROM {rows l}",
+    "SELECT l.id, nearest.id FROM {rows l} LEFT JOIN LATERAL (SELECT r.id FROM {rows r} \
+     WHERE l.{key} = r.a AND r.{time} {comparison} l.b AND {filter l r} \
+     ORDER BY r.{time}{direction}, r.id LIMIT 2 OFFSET 1) nearest ON true",
+    "SELECT l.id, nearest.id FROM {rows l} JOIN LATERAL (SELECT r.id FROM {rows r} \
+     WHERE l.{key} = r.a AND (r.{time}, r.id) {comparison} (l.b, l.id) \
+     ORDER BY r.{time}{direction} FETCH FIRST 1 ROW WITH TIES) nearest ON true",
+    "SELECT DISTINCT ON (l.id) l.id, r.id FROM {rows l} LEFT JOIN {rows r} ON l.{key} = r.a \
+     AND r.{time} {comparison} l.b ORDER BY l.id, r.{time}{direction}, r.id",
+    "SELECT l.c, {aggregate l r} FROM {rows l} LEFT JOIN {rows r} ON l.{key} = r.a \
+     AND r.{time} > l.{time} - 2 AND r.{time} <= l.{time} + 1 GROUP BY 1",
+    "SELECT l.id, lag(l.c) OVER w, lead(l.id, 2) OVER w, sum(l.b) OVER (w ROWS BETWEEN 2 PRECEDING \
+     AND 1 FOLLOWING) FROM {rows l} WINDOW w AS (PARTITION BY l.{key} ORDER BY l.{time}{direction}, l.id)",
     "SELECT l.id FROM {rows l} WHERE (l.{key}, l.c) NOT IN (SELECT r.a, r.c FROM {rows r} WHERE {filter r})",
     "SELECT l.id, l.b {comparison} ALL (ARRAY(SELECT r.{time} FROM {rows r} WHERE {link l r})), \
      (l.a, l.b) {comparison} ANY (SELECT s.{key}, s.b FROM {rows s} WHERE {link l s}) FROM {rows l}",

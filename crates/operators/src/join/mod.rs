@@ -199,7 +199,8 @@ impl<'a> HashJoin<'a> {
         let join = self.join;
         let create_filter = match join.kind {
             kind if !probe_side.is_preserved(kind) => RuntimeFilter::from_keys,
-            JoinKind::Anti if tests_membership(join, build_keys) => {
+            // The anti join of a directory, whose NULLs are equal, removes too few rows for a filter.
+            JoinKind::Anti if tests_membership(join, build_keys) && !join.keys[0].nulls_equal => {
                 RuntimeFilter::from_excluded_keys
             }
             _ => return Vec::new(),

@@ -47,7 +47,7 @@ enum BuildOutput {
     Payload(Payload),
 }
 
-/// Pairs of row indexes. `probe_rows` is ascending.
+/// Pairs of row indexes.
 #[derive(Default)]
 pub(super) struct Pairs {
     pub probe_rows: Vec<u32>,

@@ -215,6 +215,9 @@ impl<'a> OrderedAggregate<'a> {
         let key_ids = self.keys.insert_keys(&other_keys);
         self.latest_groups.resize(self.keys.key_count(), 0);
         let (groups, first_rows) = match get_times(&buckets)? {
+            Some(&[first, .., last]) if first == last => {
+                self.assign_groups(&key_ids, std::iter::repeat(Some(first)))
+            }
             Some(times) => self.assign_groups(&key_ids, times.iter().map(|&time| Some(time))),
             None => self.assign_groups(&key_ids, std::iter::repeat(None)),
         };

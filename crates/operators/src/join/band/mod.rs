@@ -1,35 +1,30 @@
 //! Joins two inputs in time order, on equal times or on a band between two bounds.
 //!
-//! The build side passes through a buffer that holds the rows which a later probe row can still match.
-//! An array has the latest buffered row of each key that is within the current upper bound, and each
-//! row links to the previous one of its key. So a probe row reads exactly its candidates.
+//! Both inputs advance together, and only the build rows near the current band are in memory.
 
-use std::ops::Range;
+mod buffer;
 
+use std::sync::Arc;
+
+use buffer::BuildBuffer;
 use cutwise_algebra::{Join, JoinKey, JoinKind, Plan, RangeCondition, SortKey};
 use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_types::simd::{map_slice, test_any};
-use cutwise_types::{Batch, Result, Value};
+use cutwise_types::{Batch, Column, ColumnData, Result};
 
 use super::probe::{Pairs, Prober};
 use super::{HashJoin, Side};
-use crate::keys::{ABSENT, KeyTable};
 use crate::ordered::{
-    Attempt, BoxedCursor, Cursor, Interruption, Outcome, Source, StateMemory, TimeGroups,
-    collect_state, count_until, find_time_column, get_times, is_ascending, is_repeatable,
-    open_rows, require,
+    Attempt, Cursor, Interruption, Outcome, Source, TimeGroups, collect_state, find_time_column,
+    get_times, is_ascending, is_repeatable, open_rows, require,
 };
-use crate::relation::{evaluate_all, replace_nulls};
+use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, Threshold};
-use crate::stream::{CHUNK_ROW_COUNT, Flow, Input, Sink};
+use crate::stream::{Flow, Input, Sink};
 
 /// An input with up to this many times the least ordered rows is collected, and its keys filter the
 /// other. On equal times, a hash join is then as fast.
 const SMALL_INPUT_FACTOR: u64 = 4;
-/// A join with more candidates is left to the hash join, which skips pairs and limits their time.
-const MAX_PAIRS_PER_ROW: usize = 32;
-/// Keys that have left the buffer are forgotten when the table is this large.
-const MIN_CLEARED_KEY_COUNT: usize = 1 << 16;
 
 /// `value`, over the build side, is at most or at least `bound`, over the probe side.
 #[derive(Clone, Copy)]
@@ -173,29 +168,6 @@ struct BandJoin<'a> {
     prober: Prober<'a>,
 }
 
-struct BuildBuffer<'a> {
-    /// `None` after the last row.
-    input: Option<BoxedCursor<'a>>,
-    /// Lets the scan skip the blocks below the lower bounds.
-    threshold: Threshold,
-    keys: KeyTable,
-    /// The buffered rows, with their key ids and the values that the bounds apply to.
-    rows: Batch,
-    key_ids: Vec<u32>,
-    upper_values: Vec<i64>,
-    /// Empty if they are `upper_values`.
-    lower_values: Vec<i64>,
-    /// The greatest upper value that was read. Further rows may have it too.
-    last_value: i64,
-    /// The rows below this lower bound have been dropped.
-    min_value: i64,
-    /// For each key id, one more than the index of its latest linked row, or zero.
-    latest_rows: Vec<u32>,
-    /// The previous entry of `latest_rows`, for each row that is linked.
-    links: Vec<u32>,
-    memory: StateMemory<'a>,
-}
-
 impl<'a> BandJoin<'a> {
     /// `ordered` has the build side and then the probe side.
     fn open(
@@ -231,27 +203,15 @@ impl<'a> BandJoin<'a> {
             cursors.extend(collected);
             cursors.extend(source.map(|source| source.open_cursor(filters)).transpose()?);
         }
-        let rows = Batch::empty(columns[band.build_side as usize].len());
+        let probe = TimeGroups::new(cursors.remove(1), probe_time_index, context);
+        let buffer = BuildBuffer::new(cursors.remove(0), threshold, band, hash_join);
         Ok(Self {
             band,
             hash_join,
-            probe: TimeGroups::new(cursors.remove(1), probe_time_index, context),
+            probe,
             probe_time_index,
-            prober: Prober::new(&band.remainder, band.build_side, &rows, columns, context),
-            buffer: BuildBuffer {
-                input: cursors.pop(),
-                threshold,
-                keys: KeyTable::new(band.keys.len()),
-                rows,
-                key_ids: Vec::new(),
-                upper_values: Vec::new(),
-                lower_values: Vec::new(),
-                last_value: i64::MIN,
-                min_value: i64::MIN,
-                latest_rows: vec![0],
-                links: Vec::new(),
-                memory: StateMemory::new(context),
-            },
+            prober: Prober::new(&band.remainder, band.build_side, &buffer.rows, columns, context),
+            buffer,
         })
     }
 
@@ -264,13 +224,9 @@ impl<'a> BandJoin<'a> {
                 return Ok(self.prober.probe_pairs(&rows, Pairs::default(), sink)?);
             };
             let upper_bounds = compute_bounds(band.upper, -1, probe_columns, &rows)?;
-            let lower_bounds = match band.lower.bound == band.upper.bound
-                && !band.lower.is_strict
-                && !band.upper.is_strict
-            {
-                true => &upper_bounds,
-                false => &compute_bounds(band.lower, 1, probe_columns, &rows)?,
-            };
+            let lower_bounds = compute_bounds(band.lower, 1, probe_columns, &rows)?;
+            let [lower_bounds, upper_bounds] =
+                [get_non_null_times(&lower_bounds)?, get_non_null_times(&upper_bounds)?];
             let least_bounds = if is_ascending(lower_bounds) {
                 lower_bounds
             } else {
@@ -319,9 +275,12 @@ impl<'a> BandJoin<'a> {
 }
 
 /// An error abandons the attempt, because the hash join evaluates `expr` only for pairs.
-fn evaluate_times(expr: &Expr, columns: &[ColumnId], rows: &Batch) -> Attempt<Option<Vec<i64>>> {
-    let times = evaluate(expr, columns, rows).map_err(|_| Interruption::Abandoned)?;
-    Ok(get_times(&times)?.map(<[i64]>::to_vec))
+fn evaluate_times(expr: &Expr, columns: &[ColumnId], rows: &Batch) -> Attempt<Arc<Column>> {
+    evaluate(expr, columns, rows).map_err(|_| Interruption::Abandoned)
+}
+
+fn get_non_null_times(times: &Column) -> Attempt<&[i64]> {
+    get_times(times)?.ok_or(Interruption::Abandoned)
 }
 
 /// Returns inclusive bounds. A strict one moves by `step`.
@@ -330,13 +289,16 @@ fn compute_bounds(
     step: i64,
     columns: &[ColumnId],
     rows: &Batch,
-) -> Attempt<Vec<i64>> {
-    let bounds = evaluate_times(limit.bound, columns, rows)?.ok_or(Interruption::Abandoned)?;
+) -> Attempt<Arc<Column>> {
+    let column = evaluate_times(limit.bound, columns, rows)?;
     if !limit.is_strict {
-        return Ok(bounds);
+        return Ok(column);
     }
-    require(!test_any(&bounds, move |bound| bound.checked_add(step).is_none()))?;
-    Ok(map_slice(&bounds, move |bound| bound.wrapping_add(step)))
+    let bounds = get_non_null_times(&column)?;
+    require(!test_any(bounds, move |bound| bound.checked_add(step).is_none()))?;
+    Ok(Arc::new(
+        ColumnData::Integer(map_slice(bounds, move |bound| bound.wrapping_add(step))).into(),
+    ))
 }
 
 fn compute_suffix_minima(values: &[i64]) -> Vec<i64> {
@@ -345,147 +307,4 @@ fn compute_suffix_minima(values: &[i64]) -> Vec<i64> {
         .rev()
         .for_each(|index| minima[index - 1] = minima[index - 1].min(minima[index]));
     minima
-}
-
-impl BuildBuffer<'_> {
-    fn has_rows_until(&self, upper_bound: i64) -> bool {
-        upper_bound < self.last_value || self.input.is_none()
-    }
-
-    fn get_lower_values(&self) -> &[i64] {
-        if self.lower_values.is_empty() { &self.upper_values } else { &self.lower_values }
-    }
-
-    /// Drops the rows below `bounds`, and reads all rows within them. It reads at least as many rows as
-    /// it keeps, so that each is copied about twice.
-    fn advance(
-        &mut self,
-        band: &Band<'_>,
-        hash_join: HashJoin<'_>,
-        bounds: Range<i64>,
-    ) -> Attempt<()> {
-        let columns = &hash_join.columns[band.build_side as usize];
-        let evaluate_keys = |rows: &Batch| {
-            evaluate_all(band.build_side.list_keys(&band.keys), columns, rows)
-                .map_err(|_| Interruption::Abandoned)
-        };
-        self.min_value = bounds.start;
-        self.threshold.set_value(Value::Integer(bounds.start));
-        if self.latest_rows.len() <= 4 * self.links.len() {
-            self.latest_rows.fill(0);
-        } else {
-            self.key_ids[..self.links.len()]
-                .iter()
-                .for_each(|&id| self.latest_rows[id as usize] = 0);
-        }
-        self.links.clear();
-        let dropped_count = self.get_lower_values().partition_point(|&value| value < bounds.start);
-        let kept_rows = self.rows.slice(dropped_count..self.rows.row_count);
-        self.key_ids.drain(..dropped_count);
-        self.upper_values.drain(..dropped_count);
-        self.lower_values.drain(..dropped_count.min(self.lower_values.len()));
-        if self.keys.key_count() > MIN_CLEARED_KEY_COUNT.max(4 * self.rows.row_count) {
-            self.keys.clear();
-            self.key_ids = self.keys.insert_keys(&evaluate_keys(&kept_rows)?);
-        }
-        let min_new_count =
-            hash_join.context.resources.limits.batch_row_count.min(2 * CHUNK_ROW_COUNT);
-        let min_row_count = kept_rows.row_count + kept_rows.row_count.max(min_new_count);
-        let (mut byte_count, mut pieces) = (kept_rows.estimate_bytes(), vec![kept_rows]);
-        while (self.key_ids.len() < min_row_count || self.last_value <= bounds.end)
-            && let Some(input) = &mut self.input
-        {
-            let rows = input.read_rows()?.unwrap_or_default();
-            let upper_values = if rows.is_empty() {
-                None
-            } else {
-                evaluate_times(band.upper.value, columns, &rows)?
-            };
-            let Some(upper_values) = upper_values else {
-                self.input = None;
-                break;
-            };
-            let lower_values = match band.lower.value == band.upper.value {
-                true => Vec::new(),
-                false => evaluate_times(band.lower.value, columns, &rows)?
-                    .ok_or(Interruption::Abandoned)?,
-            };
-            self.last_value = upper_values[rows.row_count - 1];
-            if *lower_values.last().unwrap_or(&self.last_value) >= bounds.start {
-                self.key_ids.extend(self.keys.insert_keys(&evaluate_keys(&rows)?));
-                self.upper_values.extend(upper_values);
-                self.lower_values.extend(lower_values);
-                byte_count += rows.estimate_bytes() + 3 * size_of::<i64>() * rows.row_count;
-                self.memory
-                    .reserve_state(self.key_ids.len(), byte_count + self.keys.estimate_bytes())?;
-                pieces.push(rows);
-            }
-        }
-        self.rows = Batch::concatenate(columns.len(), &pieces);
-        self.latest_rows.resize(self.keys.key_count() + 1, 0);
-        Ok(())
-    }
-
-    /// A key that has no match gets the last entry of `latest_rows`, which stays zero.
-    fn find_key_ids(&mut self, keys: &Batch, join_keys: &[JoinKey]) -> Vec<u32> {
-        let mut ids = self.keys.find_ids(keys);
-        for (column, _) in keys.columns.iter().zip(join_keys).filter(|(_, key)| !key.nulls_equal) {
-            ids = column
-                .nulls
-                .as_ref()
-                .map(|nulls| replace_nulls(&ids, nulls, ABSENT))
-                .unwrap_or(ids);
-        }
-        let last_index = self.latest_rows.len() as u32 - 1;
-        map_slice(&ids, move |id| id.min(last_index))
-    }
-
-    /// Returns the buffered rows within each probe row's inclusive bounds. `upper_bounds` ascend.
-    fn list_pairs(
-        &mut self,
-        key_ids: &[u32],
-        lower_bounds: &[i64],
-        upper_bounds: &[i64],
-        needs_one_pair: bool,
-    ) -> Attempt<Pairs> {
-        let max_pair_count = MAX_PAIRS_PER_ROW * key_ids.len() + 4 * self.rows.row_count;
-        let (mut links, mut latest_rows) =
-            (std::mem::take(&mut self.links), std::mem::take(&mut self.latest_rows));
-        let mut pairs = Pairs {
-            probe_rows: Vec::with_capacity(key_ids.len()),
-            build_rows: Vec::with_capacity(key_ids.len()),
-        };
-        let (lower_values, mut start) = (self.get_lower_values(), 0);
-        while start < key_ids.len() {
-            let upper_bound = upper_bounds[start];
-            let end = start + count_until(&upper_bounds[start..], upper_bound);
-            let new_rows = links.len()
-                ..links.len() + count_until(&self.upper_values[links.len()..], upper_bound);
-            let numbered_ids = (new_rows.start as u32 + 1..).zip(&self.key_ids[new_rows]);
-            links.extend(
-                numbered_ids
-                    .map(|(number, &id)| std::mem::replace(&mut latest_rows[id as usize], number)),
-            );
-            for (row, (&id, &lower_bound)) in
-                (start as u32..).zip(key_ids[start..end].iter().zip(&lower_bounds[start..end]))
-            {
-                let mut build_row = latest_rows[id as usize].wrapping_sub(1);
-                while lower_values
-                    .get(build_row as usize)
-                    .is_some_and(|&value| value >= lower_bound)
-                {
-                    pairs.probe_rows.push(row);
-                    pairs.build_rows.push(build_row);
-                    if needs_one_pair {
-                        break;
-                    }
-                    build_row = links[build_row as usize].wrapping_sub(1);
-                }
-                require(pairs.probe_rows.len() <= max_pair_count)?;
-            }
-            start = end;
-        }
-        (self.links, self.latest_rows) = (links, latest_rows);
-        Ok(pairs)
-    }
 }
