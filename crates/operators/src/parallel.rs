@@ -12,7 +12,7 @@ use cutwise_runtime::{count_idle_cores, run_tasks};
 use cutwise_segment::{Part, TableSnapshot};
 use cutwise_types::{Batch, DataType, Result, TableId};
 
-use crate::aggregate::{Aggregation, Aggregator, create_partial_call};
+use crate::aggregate::{Aggregation, Aggregator, create_partial_call, is_percentile};
 use crate::execute::stream_unprofiled;
 use crate::scan::ScanPipeline;
 use crate::stream::{Flow, Sink};
@@ -179,7 +179,11 @@ impl Slicer<'_> {
     }
 
     /// Divides the groups by a hash. Each slice reads all rows, so there is only one for each thread.
+    /// Returns `None` unless a call sorts its inputs, which costs far more than reading them.
     fn slice_by_hash(self, aggregate: &Aggregate) -> Option<Vec<Slice>> {
+        if aggregate.calls.iter().all(|(_, call)| call.is_mergeable() || is_percentile(call)) {
+            return None;
+        }
         self.divide_parts(&ScanPipeline::from_plan(&aggregate.input, self.context)?)?;
         let keys = aggregate.group_by.iter().map(|(_, key)| key.clone());
         let arguments = keys.chain([Expr::bigint(self.thread_count as i64)]).collect();

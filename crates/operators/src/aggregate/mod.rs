@@ -26,7 +26,7 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{Batch, DataType, Result};
 pub(crate) use exact_sum::ExactSum;
 pub(crate) use list::ListFold;
-pub(crate) use ordered::{GroupFold, list_inputs};
+pub(crate) use ordered::{GroupFold, is_percentile, list_inputs};
 pub(crate) use states::GroupStates;
 
 use crate::LocalContext;

@@ -29,7 +29,7 @@ fn count_row_arguments(call: &AggregateCall) -> usize {
     if is_percentile(call) { 0 } else { call.arguments.len() }
 }
 
-fn is_percentile(call: &AggregateCall) -> bool {
+pub(crate) fn is_percentile(call: &AggregateCall) -> bool {
     matches!(call.function, AggregateFunction::PercentileCont | AggregateFunction::PercentileDisc)
 }
 

@@ -5,7 +5,7 @@
 //! overflow. journal/exact-sums.md has the measurements.
 
 use std::mem::MaybeUninit;
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 
 use cutwise_types::simd::{fold_slice, run_vectorized};
 
@@ -29,10 +29,52 @@ const MIN_ROWS_PER_LANE: usize = 16;
 pub(super) type Block = [i64; BLOCK_LENGTH];
 type WriteAddends = dyn Fn(Range<usize>, &mut [Block]);
 
+/// Starts at a cache line, so that no vector load or store spans two.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+struct Aligned<T>(T);
+
+const WORDS_PER_LINE: usize = 8;
+
+/// Whole cache lines of words.
+#[derive(Default)]
+struct AlignedWords(Vec<Aligned<[i64; WORDS_PER_LINE]>>);
+
+impl AlignedWords {
+    fn create_zeros(word_count: usize) -> Self {
+        let mut words = Self::default();
+        words.resize(word_count);
+        words
+    }
+
+    /// Rounds `word_count` up to whole lines. New words are zero.
+    fn resize(&mut self, word_count: usize) {
+        self.0.resize(word_count.div_ceil(WORDS_PER_LINE), Aligned([0; WORDS_PER_LINE]));
+    }
+}
+
+impl Deref for AlignedWords {
+    type Target = [i64];
+
+    fn deref(&self) -> &[i64] {
+        // SAFETY: a line is as large as its alignment, so the lines have no padding.
+        unsafe { std::slice::from_raw_parts(self.0.as_ptr().cast(), self.0.len() * WORDS_PER_LINE) }
+    }
+}
+
+impl DerefMut for AlignedWords {
+    fn deref_mut(&mut self) -> &mut [i64] {
+        let word_count = self.len();
+        // SAFETY: as in `deref`.
+        unsafe { std::slice::from_raw_parts_mut(self.0.as_mut_ptr().cast(), word_count) }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct WordTable {
-    /// Row-major, with `stride` words for each group.
-    values: Vec<i64>,
+    /// Row-major, with `stride` words for each of `group_count` groups.
+    values: AlignedWords,
+    group_count: usize,
     stride: usize,
     /// Includes the words that `values` does not have yet.
     words: Vec<Word>,
@@ -55,21 +97,28 @@ impl WordTable {
 
     pub fn estimate_bytes(&self) -> usize {
         let carry_bytes = self.words.iter().map(|word| size_of_val(word.carries.as_slice()));
-        size_of_val(self.values.as_slice()) + carry_bytes.sum::<usize>()
+        size_of_val(&*self.values) + carry_bytes.sum::<usize>()
     }
 
     /// Call this before reading the totals of `group_count` groups.
     pub fn resize_groups(&mut self, group_count: usize) {
-        let stride = self.words.len();
+        let word_count = self.words.len();
+        // Padding aligns each pass. It would enlarge a narrow row by too much.
+        let alignment = if word_count < WORDS_PER_LINE - 1 { 1 } else { MAX_PASS_WIDTH };
+        let stride = word_count.next_multiple_of(alignment);
         if stride > self.stride && !self.values.is_empty() {
-            let mut values = vec![0; self.values.len() / self.stride * stride];
-            for (row, old_row) in values.chunks_mut(stride).zip(self.values.chunks(self.stride)) {
+            let mut values = AlignedWords::create_zeros(self.group_count * stride);
+            for (row, old_row) in values.chunks_exact_mut(stride).zip(self.iterate_rows()) {
                 row[..self.stride].copy_from_slice(old_row);
             }
             self.values = values;
         }
-        self.stride = stride;
-        self.values.resize(group_count * stride, 0);
+        (self.group_count, self.stride) = (group_count, stride);
+        self.values.resize(group_count * stride);
+    }
+
+    fn iterate_rows(&self) -> impl Iterator<Item = &[i64]> {
+        self.values[..self.group_count * self.stride].chunks_exact(self.stride)
     }
 
     #[inline]
@@ -80,7 +129,7 @@ impl WordTable {
 
     /// Returns the total of each group, or `None` if one may exceed 64 bits.
     pub fn list_totals(&self, word: usize) -> Option<Vec<i64>> {
-        let rows = self.values.chunks_exact(self.stride);
+        let rows = self.iterate_rows();
         self.words[word].carries.is_empty().then(|| rows.map(|row| row[word]).collect())
     }
 
@@ -89,10 +138,9 @@ impl WordTable {
         let word = &mut self.words[index];
         if word.bound + growth > i64::MAX as u64 {
             word.bound = 0;
-            let group_count = self.values.len() / self.stride;
             for (group, value) in self.values[index..].iter_mut().step_by(self.stride).enumerate() {
                 if value.unsigned_abs() > CARRY_THRESHOLD {
-                    word.carries.resize(group_count, 0);
+                    word.carries.resize(self.group_count, 0);
                     word.carries[group] += i128::from(std::mem::take(value));
                 }
                 word.bound = word.bound.max(value.unsigned_abs());
@@ -172,7 +220,8 @@ impl<'a> Adder<'a> {
         self.table.resize_groups(self.group_count);
         self.terms.sort_by_key(|term| term.words[0]);
         let words = Vec::from_iter(self.terms.iter().flat_map(|term| term.words.iter().copied()));
-        let mut blocks = vec![[0; BLOCK_LENGTH]; words.len()];
+        let mut addends = AlignedWords::create_zeros(BLOCK_LENGTH * words.len());
+        let (blocks, _) = addends.as_chunks_mut::<BLOCK_LENGTH>();
         for start in (0..self.groups.len()).step_by(CHUNK_ROW_COUNT) {
             let groups = &self.groups[start..self.groups.len().min(start + CHUNK_ROW_COUNT)];
             for term in &self.terms {
@@ -182,13 +231,13 @@ impl<'a> Adder<'a> {
             let mut writer = ChunkWriter::new(groups, &words, self.table);
             for offset in (0..groups.len()).step_by(BLOCK_LENGTH) {
                 let rows = offset..groups.len().min(offset + BLOCK_LENGTH);
-                let mut later_blocks = blocks.as_mut_slice();
+                let mut later_blocks = &mut *blocks;
                 for term in &self.terms {
                     let term_blocks;
                     (term_blocks, later_blocks) = later_blocks.split_at_mut(term.words.len());
                     (term.write_addends)(start + rows.start..start + rows.end, term_blocks);
                 }
-                writer.add_blocks(rows, &blocks);
+                writer.add_blocks(rows, blocks);
             }
             writer.finish();
         }
@@ -323,7 +372,7 @@ fn scatter_words<const WIDTH: usize>(
             let last_group = groups.iter().fold(0, |last, &group| group.max(last)) as usize;
             assert!(last_group * stride + WIDTH <= values.len(), "group {last_group} has no words");
             // With a row's addends side by side, one vector instruction adds them.
-            let mut rows = [MaybeUninit::<[i64; WIDTH]>::uninit(); BLOCK_LENGTH];
+            let rows = &mut Aligned([MaybeUninit::<[i64; WIDTH]>::uninit(); BLOCK_LENGTH]).0;
             for (row, addends) in rows.iter_mut().enumerate() {
                 addends.write(std::array::from_fn(|word| blocks[word][row]));
             }

@@ -24,7 +24,7 @@ const QUOTIENT_SECONDS: (f64, f64) = (4e-9, 20e-9);
 /// The time to output one group's exact sum of doubles and to round it, and to compute a variance
 /// or a correlation from such sums.
 const EXACT_RESULT_SECONDS: f64 = 30e-9;
-const STATISTIC_SECONDS: f64 = 700e-9;
+const STATISTIC_SECONDS: f64 = 200e-9;
 /// The time to add one entry to a hash table, and to output it.
 pub const ENTRY_SECONDS: f64 = 45e-9;
 /// The time to find one key in a hash table: the least, and the addition for a cache miss.
