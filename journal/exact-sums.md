@@ -36,7 +36,8 @@ error bound, and in arbitrary precision only if the bound does not decide the ro
 | Addends transposed, and one vector addition a row | 1.8 | 7.7 | |
 
 The compiler transposes eight columns badly, so a pass adds four words. Sixteen words then take 7.9 for 2,500 groups and 8.8 for
-10,000. With the table and the addends aligned to cache lines they take 6.0 and 5.3.
+10,000. With the table and the addends aligned to cache lines they take 6.0 and 5.3. In alternating runs on two nodes, that
+alone took `corr` from 17.9–24.6 to 16.3–17.1, against a roofline of 9.1.
 
 ## Options for division
 
@@ -48,6 +49,13 @@ The compiler transposes eight columns badly, so a pass adds four words. Sixteen 
 | Vectorized, with AVX-512 | 3.95 |
 | Vectorized, with AVX2 | 8.2 |
 | The roofline: a plain 128-bit division at one scale | 3.3 |
+
+## Statements written after the tuning
+
+Seven new statements on 31 million readings took 0.005, 0.17, 0.22, 0.41, 0.45, 0.47 and 2.5 times the CPU time of the faster of
+DuckDB and ClickHouse. Stored summaries answer the first. The last is `max(register_kwh / (kwh + 1))` by meter, which made and
+compared a `Value` for each row. An extremum now estimates each quotient in a double, and divides exactly only in the rows that come
+within 10^-12 of their group's best estimate. That took it from 1.39 s to 0.57 s, or 1.02 times ClickHouse's division of doubles.
 
 ## What failed
 

@@ -16,7 +16,16 @@ simulated node has no scheduler and thus no helpers. The differential tests set 
 
 ## Measurements
 
-FOURCORES
+The target is a speed-up of 3.2 on four cores. It is not shown, because the machine had no four idle cores. These are single runs of
+`benchmarks/scan/first_runs/compare.py --seed 2 --day-count 32 cores` on cores that other processes shared, at a load average of 110 to 170.
+
+| Wall seconds on 1 and 4 cores | cutwise | DuckDB | ClickHouse |
+| --- | --- | --- | --- |
+| `corr` by meter | 1.23, 0.71 | 2.87, 1.24 | 1.01, 0.72 |
+| A sum of quotients over a join | 0.52, 0.30 | 1.82, 1.30 | 0.85, 0.40 |
+| `covar_pop` by region | 0.74, 0.79 | 2.25, 1.30 | 1.39, 0.77 |
+
+An earlier run on four adjacent virtual cores gave speed-ups of 1.8 to 1.9 for three other statements, with 1.4 to 2 times the CPU time.
 
 ## What failed
 

@@ -22,7 +22,7 @@ loop took 3.4. In two loops it takes 2.2, because the stores' cache misses overl
 | --- | --: | --: | --: |
 | One percentile by meter | 51 | 20 | 14 to 17 |
 | Three percentiles of one column | 149 | | 23 |
-| One percentile by key, on two nodes, with 98% of the keys private | 70.6 | 27.9 | 19 to 20 |
+| One percentile by key, on two nodes, with 98% of the keys private | 70.6 | 27.9 | 18 to 19.5 |
 
 Percentiles of one column share a buffer, which explains the second row. A percentile without keys stays at 5.9.
 

@@ -3,13 +3,20 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use cutwise_types::simd::{fold_slice, test_any};
-use cutwise_types::{Column, ColumnData, Text, Value, compare_floats};
+use cutwise_expression::{ColumnId, Expr, Function, evaluate};
+use cutwise_types::simd::{fold_slice, map_pairs, test_any};
+use cutwise_types::{Batch, Column, ColumnData, DataType, Result, Text, Value, compare_floats};
 
+use super::sum_evaluator::merge_nulls;
 use crate::keys::{ABSENT, compare_representations};
+use crate::relation::take_indexes;
 
 /// With fewer rows for each group, so many change an extremum that a branch would be mispredicted.
 const MIN_ROWS_PER_SETTLED_GROUP: usize = 256;
+/// Exceeds the relative error of a quotient's estimate plus that of its rounding to 16 digits.
+const QUOTIENT_TOLERANCE: f64 = 1e-12;
+/// With scales up to this, the estimate of a quotient neither overflows nor underflows.
+const MAX_ESTIMATED_SCALE: u16 = 100;
 
 pub(super) struct ExtremumAccumulator {
     /// `Less` for the minimum and `Greater` for the maximum.
@@ -21,6 +28,8 @@ pub(super) struct ExtremumAccumulator {
     /// The size of the generic values that have been stored, less that of the replaced ones.
     value_bytes: usize,
     compared_texts: ComparedTexts,
+    /// For each group, a quotient is not the extremum if its product with `direction` is less.
+    quotient_bounds: Vec<f64>,
 }
 
 /// For each entry of a dictionary that several chunks share, the group that it was last compared in.
@@ -59,12 +68,68 @@ impl ExtremumAccumulator {
             row_count: 0,
             compared_texts: ComparedTexts::default(),
             value_bytes: 0,
+            quotient_bounds: Vec::new(),
         }
     }
 
     pub fn estimate_bytes(&self) -> usize {
         let is_generic = matches!(self.extrema, ColumnData::Generic(_));
-        self.is_empty.len() * if is_generic { size_of::<Value>() } else { 9 } + self.value_bytes
+        self.is_empty.len() * if is_generic { size_of::<Value>() } else { 9 }
+            + self.value_bytes
+            + size_of_val(self.quotient_bounds.as_slice())
+    }
+
+    /// Divides the numeric `operands` in the rows whose quotient may be the extremum of its group.
+    /// Returns the groups and the quotients of those rows, which the caller must then add.
+    pub fn divide_candidates(
+        &mut self,
+        groups: &[u32],
+        group_count: usize,
+        operands: Batch,
+    ) -> Result<(Vec<u32>, Batch)> {
+        let (groups, operands) = match self.list_candidate_rows(groups, group_count, &operands) {
+            Some(rows) => (take_indexes(groups, &rows), operands.take(&rows)),
+            None => (groups.to_vec(), operands),
+        };
+        let columns = [ColumnId(0), ColumnId(1)];
+        let arguments = columns.map(|id| Expr::column(id, DataType::Numeric(None)));
+        let quotient = Expr::call(Function::Divide, arguments.into(), DataType::Numeric(None));
+        let quotients = evaluate(&quotient, &columns, &operands)?;
+        Ok((groups, Batch::new(vec![quotients], operands.row_count)))
+    }
+
+    /// Includes each row whose divisor is zero. Returns `None` unless `operands` are short decimals.
+    fn list_candidate_rows(
+        &mut self,
+        groups: &[u32],
+        group_count: usize,
+        operands: &Batch,
+    ) -> Option<Vec<u32>> {
+        let [(dividends, dividend_scale), (divisors, divisor_scale)] =
+            match [0, 1].map(|index| &operands.columns[index].data) {
+                [
+                    ColumnData::Decimal { scale: left_scale, mantissas: left },
+                    ColumnData::Decimal { scale: right_scale, mantissas: right },
+                ] if *left_scale.max(right_scale) <= MAX_ESTIMATED_SCALE => {
+                    [(left, i32::from(*left_scale)), (right, i32::from(*right_scale))]
+                }
+                _ => return None,
+            };
+        let factor = f64::from(self.direction as i8) * 10f64.powi(divisor_scale - dividend_scale);
+        let estimates =
+            map_pairs(dividends, divisors, |left, right| factor * left as f64 / right as f64);
+        let (nulls, mut rows) = (merge_nulls(operands), Vec::new());
+        self.quotient_bounds.resize(group_count, f64::NEG_INFINITY);
+        for (row, (&group, estimate)) in groups.iter().zip(estimates).enumerate() {
+            let bound = &mut self.quotient_bounds[group as usize];
+            if (estimate >= *bound || divisors[row] == 0)
+                && !nulls.as_ref().is_some_and(|nulls| nulls[row])
+            {
+                *bound = bound.max(estimate - QUOTIENT_TOLERANCE * estimate.abs());
+                rows.push(row as u32);
+            }
+        }
+        Some(rows)
     }
 
     /// Adds `values`, none of which is NULL, to their `groups`.

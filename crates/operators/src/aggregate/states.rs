@@ -8,7 +8,7 @@ use std::sync::Arc;
 use cutwise_algebra::{AggregateCall, AggregateFunction};
 use cutwise_expression::{ColumnId, Expr, Function};
 use cutwise_types::simd::test_any;
-use cutwise_types::{Batch, Column, Result};
+use cutwise_types::{Batch, Column, DataType, Result};
 
 use super::Aggregator;
 use super::count::Counter;
@@ -203,6 +203,17 @@ impl<'a> Accumulator<'a> {
         chunk: &Batch,
         is_skipped: Option<&[bool]>,
     ) -> Result<()> {
+        let is_numeric = |expr: &Expr| matches!(expr.get_type(), DataType::Numeric(_));
+        if let Self::Extremum(extrema) = self
+            && let Some((Function::Divide, operands)) = call.arguments[0].as_call()
+            && *call.arguments[0].get_type() == DataType::Numeric(None)
+            && operands.iter().all(is_numeric)
+        {
+            let operands = evaluate_all(operands, columns, chunk)?;
+            let (groups, quotients) =
+                extrema.divide_candidates(adder.groups, adder.group_count, operands)?;
+            return self.add_inputs(call, &mut adder.select_rows(&groups), quotients, None);
+        }
         let Self::Sum(sums, counter) = self else {
             return self.add_inputs(
                 call,

@@ -169,7 +169,7 @@ impl SumEvaluator<'_> {
 }
 
 /// Marks the rows in which one of the two `operands` is NULL.
-fn merge_nulls(operands: &Batch) -> Option<Cow<'_, [bool]>> {
+pub(super) fn merge_nulls(operands: &Batch) -> Option<Cow<'_, [bool]>> {
     merge_masks(operands.columns[0].nulls.as_deref(), operands.columns[1].nulls.as_deref())
 }
 

@@ -4,7 +4,7 @@
 use cutwise_algebra::{AggregateCall, AggregateFunction, Plan, SortKey};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_operators::{LocalContext, execute_local};
-use cutwise_types::{DataType, Numeric, TableId, Value, mix_bits};
+use cutwise_types::{DataType, Numeric, SqlState, TableId, Value, mix_bits};
 use rand::RngExt;
 
 use crate::create_context;
@@ -134,6 +134,39 @@ fn sums_counts_and_percentiles_by_sparse_keys_match_the_reference() {
         let calls = (200..).map(ColumnId).zip(list_calls(&fields, seed));
         assert!(check_plan(&scan.aggregate(keys.collect(), calls.collect()), &contexts, seed) > 0);
     }
+}
+
+#[test]
+fn extrema_of_quotients_match_the_reference() {
+    for seed in 0..12 {
+        let (scan, contexts) = create_table(seed);
+        let fields = scan.get_fields();
+        let mut operands = vec![fields[4].to_expr(), fields[5].to_expr()];
+        if seed % 4 == 3 {
+            // All quotients equal one, with different scales.
+            operands[0] = operands[1].clone();
+        }
+        let quotient = Expr::call(Function::Divide, operands, DataType::Numeric(None));
+        let function = [AggregateFunction::Min, AggregateFunction::Max][seed as usize / 6];
+        let call = AggregateCall::new(function, vec![quotient], DataType::Numeric(None));
+        let keys = vec![(ColumnId(100), fields[1].to_expr())];
+        assert!(
+            check_plan(&scan.aggregate(keys, vec![(ColumnId(200), call)]), &contexts, seed) > 0
+        );
+    }
+}
+
+#[test]
+fn a_zero_divisor_is_an_error_in_a_row_that_is_not_the_extremum() {
+    let fields = [0, 1].map(|id| Field { id: ColumnId(id), data_type: DataType::Numeric(None) });
+    let rows = [[5, 1], [-5, 0]].map(|row| row.map(|value| Value::Numeric(value.into())).to_vec());
+    let operands = fields.iter().map(Field::to_expr).collect();
+    let quotient = Expr::call(Function::Divide, operands, DataType::Numeric(None));
+    let call = AggregateCall::new(AggregateFunction::Max, vec![quotient], DataType::Numeric(None));
+    let input = Plan::Values { fields: fields.into(), rows: rows.into() };
+    let plan = input.aggregate(Vec::new(), vec![(ColumnId(200), call)]);
+    let error = execute_local(&plan, &create_context()).unwrap_err();
+    assert_eq!(error.state, SqlState::DIVISION_BY_ZERO);
 }
 
 #[test]
