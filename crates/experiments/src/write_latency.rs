@@ -17,18 +17,47 @@ const SCHEMA: &str = "CREATE TABLE readings (amount BIGINT)";
 const INSERT: &str = "INSERT INTO readings SELECT * FROM generate_series(1, 30)";
 const COUNT: &str = "SELECT count(*) FROM readings";
 const SECOND: Duration = Duration::from_secs(1);
-const SECOND_COUNT: u32 = 20;
-const ISOLATION_COUNT: u32 = 50;
+const SECOND_COUNT: u32 = 60;
+const ISOLATION_COUNT: u32 = 500;
+/// The home predicts the write that follows so many periodic ones.
+const WARMUP_WRITE_COUNT: u32 = 6;
 /// Equally likely. The disk in journal/monotonic-reads.md had a median of 3.9 ms and a p99 of 8.8 ms.
 const SYNC_MILLISECONDS: [u64; 10] = [2, 2, 4, 4, 4, 4, 4, 6, 6, 8];
+
+/// When a node writes, at a mean rate of one write a second.
+#[derive(Clone, Copy, Debug)]
+enum Arrivals {
+    Periodic,
+    /// Each write is late by up to so many milliseconds.
+    Jittered(u64),
+    Poisson,
+}
+
+impl Arrivals {
+    fn draw_offset(self, index: u32, random: &mut ChaCha8Rng) -> Duration {
+        match self {
+            Self::Periodic => index * SECOND,
+            Self::Jittered(milliseconds) => {
+                index * SECOND + Duration::from_millis(random.random_range(0..=milliseconds))
+            }
+            Self::Poisson => (SECOND_COUNT * SECOND).mul_f64(random.random()),
+        }
+    }
+}
 
 /// Runs one 30-row `INSERT` a node a second.
 pub async fn measure_write_latency(seed: u64, node_count: usize) -> Result<()> {
     let measurements = async {
-        println!("| Queries a second | Median | p99 | Link bytes a write |");
-        println!("| ---: | ---: | ---: | ---: |");
-        for query_rate in [0, 5] {
-            measure_steady_state(seed, node_count, query_rate).await?;
+        println!("| Arrivals | Queries a second | Median | p99 | Link bytes a write |");
+        println!("| --- | ---: | ---: | ---: | ---: |");
+        for (arrivals, query_rate) in [
+            (Arrivals::Periodic, 0),
+            (Arrivals::Jittered(20), 0),
+            (Arrivals::Jittered(100), 0),
+            (Arrivals::Poisson, 0),
+            (Arrivals::Periodic, 5),
+        ] {
+            measure_steady_state(seed, node_count, arrivals, query_rate).await?;
         }
         println!("\nA write after a silent crash of a candidate: {:?}", measure_crash(seed).await?);
         let refusal_count = count_refusals_after_isolations(seed).await?;
@@ -73,7 +102,12 @@ async fn time_statement(
     Ok(time.elapsed())
 }
 
-async fn measure_steady_state(seed: u64, node_count: usize, query_rate: u32) -> Result<()> {
+async fn measure_steady_state(
+    seed: u64,
+    node_count: usize,
+    arrivals: Arrivals,
+    query_rate: u32,
+) -> Result<()> {
     let cluster = &start_cluster(TopologyKind::Mesh, node_count, seed).await?;
     let (nodes, start_time) = (cluster.genesis.topology.list_nodes(), Instant::now());
     let count_bytes = || -> u64 {
@@ -87,10 +121,10 @@ async fn measure_steady_state(seed: u64, node_count: usize, query_rate: u32) -> 
         (ChaCha8Rng::seed_from_u64(seed), Vec::new(), count_bytes());
     for node in nodes.iter() {
         let first_time = start_time + SECOND.mul_f64(random.random());
-        writes.extend(
-            (0..SECOND_COUNT)
-                .map(|index| time_statement(cluster, node, INSERT, first_time + index * SECOND)),
-        );
+        for index in 0..SECOND_COUNT {
+            let time = first_time + arrivals.draw_offset(index, &mut random);
+            writes.push(time_statement(cluster, node, INSERT, time));
+        }
     }
     let queries = (0..query_rate * SECOND_COUNT).map(|_| {
         time_statement(
@@ -106,7 +140,10 @@ async fn measure_steady_state(seed: u64, node_count: usize, query_rate: u32) -> 
     ensure!(rows == [(30 * count).to_string()], "{count} writes left {rows:?} rows");
     latencies.sort();
     let [median, p99] = [count / 2, count * 99 / 100].map(|index| latencies[index]);
-    println!("| {query_rate} | {median:.1?} | {p99:.1?} | {} |", byte_count / count as u64);
+    println!(
+        "| {arrivals:?} | {query_rate} | {median:.1?} | {p99:.1?} | {} |",
+        byte_count / count as u64
+    );
     Ok(())
 }
 
@@ -121,16 +158,26 @@ async fn measure_crash(seed: u64) -> Result<Vec<Duration>> {
     Ok(latencies)
 }
 
-/// Isolates a home at evenly spaced times between two writes, and then reads its own table there.
+/// Isolates a home at evenly spaced times in a period of its writes, and then reads its own table there.
 async fn count_refusals_after_isolations(seed: u64) -> Result<usize> {
     let mut refusal_count = 0;
     for index in 0..ISOLATION_COUNT {
         let (cluster, home) = (start_cluster(TopologyKind::Clique, 3, seed).await?, NodeId(0));
-        cluster.run_sql(home, INSERT).await?;
-        let next_time = Instant::now() + SECOND;
-        sleep(SECOND * index / ISOLATION_COUNT).await;
-        cluster.network.isolate_node(home);
-        let result = time_statement(&cluster, home, INSERT, next_time).await;
+        let start_time = Instant::now();
+        for count in 0..WARMUP_WRITE_COUNT {
+            time_statement(&cluster, home, INSERT, start_time + count * SECOND).await?;
+        }
+        let write_time = start_time + WARMUP_WRITE_COUNT * SECOND;
+        let isolate_home = async {
+            sleep_until(write_time + SECOND * index / ISOLATION_COUNT).await;
+            cluster.network.isolate_node(home);
+        };
+        let (_, (), result) = tokio::join!(
+            biased;
+            time_statement(&cluster, home, INSERT, write_time),
+            isolate_home,
+            time_statement(&cluster, home, INSERT, write_time + SECOND),
+        );
         ensure!(result.is_err(), "an isolated home acknowledged a write");
         let query = format!("SET cutwise.scope = 'local'; {COUNT}");
         refusal_count += usize::from(cluster.run_sql(home, &query).await.is_err());

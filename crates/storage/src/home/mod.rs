@@ -3,6 +3,7 @@
 pub(crate) mod acceptance;
 pub(crate) mod loss;
 pub(crate) mod lost_rows;
+mod pings;
 pub(crate) mod reader;
 mod recovery;
 mod replicator;
@@ -79,6 +80,7 @@ async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Arc<M
     tokio::join!(
         biased;
         run_replicators(context, copy),
+        pings::send_early_pings(context, copy),
         follow_candidate_list(context, copy, write_lock),
         witness::report_watermarks(context, copy),
         lost_rows::watch_lost_rows(context, copy, write_lock),

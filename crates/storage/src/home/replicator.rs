@@ -3,9 +3,7 @@
 //! One request is in flight at a time and carries every entry appended meanwhile. Each candidate
 //! gets each entry at once, and the first reply confirms it. That hides a crash before it is
 //! detected, and puts an acknowledged entry on a third disk within about a round trip.
-//!
-//! An entry that is sent over a silently failed link makes its tables unreadable on this home for
-//! the rest of a partition. So an idle session exchanges a ping first, during the home's sync.
+//! On an idle home, a new entry first waits for a [ping](super::pings).
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -17,6 +15,7 @@ use cutwise_types::{Error, NodeId, Result};
 use tokio::time::Instant;
 
 use super::inspect_candidates;
+use super::pings::wait_for_reply;
 use crate::Position;
 use crate::bulk::request_staging;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
@@ -29,8 +28,6 @@ use crate::protocol::{AppendReply, AppendRequest, CandidateReport, Request, Sess
 
 /// How often a candidate that is fetching rows is polled, and one with a full disk is updated.
 const POLL_INTERVAL: Duration = Duration::from_secs(4);
-/// A session needs no ping for this long after a reply.
-const MAX_IDLE_TIME: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 struct Replicator<'a> {
@@ -95,7 +92,7 @@ impl Replicator<'_> {
         let mut session = self.open_session().await?;
         loop {
             match self.copy.wait_until(|state| self.plan_step(state, &mut session)).await {
-                Step::Ping => self.exchange_ping(&mut session).await?,
+                Step::Ping => wait_for_reply(self.context, self.copy, self.node).await?,
                 Step::Stage(id) => self.stage_segment(&mut session, id).await?,
                 Step::Append => self.append_entries(&mut session).await?,
                 Step::End => return Err(create_refusal("the candidate is being removed")),
@@ -174,7 +171,12 @@ impl Replicator<'_> {
             && last.position > session.ping_position
         {
             session.ping_position = last.position;
-            if session.reply_time.elapsed() > MAX_IDLE_TIME {
+            let needs_ping = match super::pings::get_policy() {
+                "none" => false,
+                "session" => session.reply_time.elapsed() > Duration::from_millis(20),
+                _ => !state.get_home().pings.has_recent_reply(Instant::now()),
+            };
+            if needs_ping {
                 return Readiness::Ready(Step::Ping);
             }
         }
@@ -185,15 +187,6 @@ impl Replicator<'_> {
                 session.find_unstaged_segment(state).map_or(Step::Append, Step::Stage),
             ),
         }
-    }
-
-    async fn exchange_ping(&self, session: &mut Session) -> Result<()> {
-        let home = self.copy.home;
-        self.context
-            .call_peer::<()>(self.node, home, Request::Ping, Class::Control, CALL_TIMEOUT)
-            .await?;
-        session.reply_time = Instant::now();
-        Ok(())
     }
 
     fn choose_send_time(&self, state: &CopyState, session: &Session) -> Option<Instant> {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use cutwise_types::{Error, NodeId, NodeSet};
 use tokio::time::Instant;
 
+use super::pings::PingSchedule;
 use crate::Position;
 use crate::fragment::entry::{Change, Entry};
 use crate::local::log_format::{Condition, Integrity};
@@ -58,6 +59,7 @@ pub(crate) struct HomeState {
     pub download_report_time: Option<Instant>,
     /// The home's neighbours in the last topology that a candidate is known to have.
     pub announced_neighbours: Vec<NodeId>,
+    pub(super) pings: PingSchedule,
     session_count: u64,
     /// The latest `untracked_expiry` of any peer, including former ones.
     max_untracked_expiry: Option<Instant>,
@@ -130,6 +132,10 @@ impl HomeState {
         let peers = self.peers.iter().filter(|peer| peer.acknowledged >= position);
         let expiry = peers.map(|peer| peer.untracked_expiry).min();
         expiry.unwrap_or(self.max_untracked_expiry).max(self.inherited_untracked_expiry)
+    }
+
+    fn can_confirm(&self, node: NodeId) -> bool {
+        self.find_peer(node).is_some_and(|peer| peer.is_connected && !self.is_bypassed(peer))
     }
 
     fn update_peer(&mut self, node: NodeId, update: impl FnOnce(&mut Peer)) {
@@ -222,6 +228,9 @@ impl CopyState {
         let is_released = peers.filter(|peer| peer.is_connected && !peer.is_disk_full).count() > 1
             && self.count_pending_bytes() + entry.encoded_bytes <= MAX_UNSYNCED_SENT_BYTES
             && self.pending.back().is_none_or(|previous| previous.release_time.is_some());
+        if self.pending.is_empty() {
+            self.get_home_mut().pings.handle_write(Instant::now());
+        }
         let position = self.append_pending(Arc::new(entry));
         if let Some(pending) = self.pending.back_mut() {
             pending.release_time = is_released.then(Instant::now);
@@ -259,6 +268,27 @@ impl CopyState {
         self.get_home_mut().update_peer(node, |peer| {
             (peer.is_connected, peer.last_error, peer.needs_probe) = (true, None, true);
         });
+        self.record_session_reply(node);
+    }
+
+    /// Returns the candidate to ping ahead of a predicted write.
+    pub fn handle_due_ping(&mut self) -> Option<NodeId> {
+        let home = self.get_home_mut();
+        home.pings.take_due_ping(Instant::now()).filter(|&node| home.can_confirm(node))
+    }
+
+    pub fn handle_ping_reply(&mut self, node: NodeId, send_time: Instant) {
+        let home = self.get_home_mut();
+        if home.can_confirm(node) {
+            home.pings.handle_ping_reply(node, send_time, Instant::now());
+        }
+    }
+
+    fn record_session_reply(&mut self, node: NodeId) {
+        let home = self.get_home_mut();
+        if home.can_confirm(node) {
+            home.pings.handle_append_reply(Instant::now());
+        }
     }
 
     pub fn handle_session_end(&mut self, node: NodeId, error: Error) {
@@ -317,6 +347,7 @@ impl CopyState {
             peer.missing_row_count = Some(reply.missing_row_count);
             peer.is_disk_full = reply.is_disk_full;
         });
+        self.record_session_reply(node);
         self.advance_confirmation();
     }
 
