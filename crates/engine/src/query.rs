@@ -74,6 +74,9 @@ impl Session {
             Box::pin(self.node.wait_for_current_views(timeout)).await?;
             self.check_bound_definitions(&[])?;
         }
+        if self.node_selection.has_unprobed_homes() && plan.list_scans().is_empty() {
+            Box::pin(self.probe_listed_copies()).await?;
+        }
         if let Plan::Values { fields, rows } = &plan
             && rows.len() <= MAX_INLINE_ROW_COUNT
         {

@@ -12,37 +12,102 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_query::{QueryRequest, format_node_names};
 use cutwise_topology::Topology;
 use cutwise_transport::LinkState;
-use cutwise_types::{Error, NodeSet, SqlState, TableId};
+use cutwise_types::{Error, NodeId, NodeSet, SqlState, TableId};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use crate::{Node, Session};
 
-/// How long a reachable home may lack a current copy before it counts as unreadable.
+/// How long pins of a selected home may fail before the statement leaves it out.
 const UNAVAILABLE_HOME_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The nodes for which `is_readable` and `has_current_copy` are true.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SeenNodes {
+    pub readable: NodeSet,
+    /// A superset of `readable`. The others are assumed from the link state, until a pin fails.
+    pub with_current_copy: NodeSet,
+}
+
+/// The homes that runs of a statement could not read, whatever this node's link state says.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ExcludedHomes {
+    /// Their replicas may still answer.
+    unreadable: NodeSet,
+    /// No copy of them could be pinned.
+    unavailable: NodeSet,
+}
 
 /// What one binding of a statement read from `cutwise.nodes`, and which fragments it pruned.
 #[derive(Default)]
 pub struct NodeSelection {
     link_state: OnceLock<Arc<LinkState>>,
+    /// In a remote session, those of the client's node.
+    seen_nodes: OnceLock<SeenNodes>,
     pruned_homes: Mutex<NodeSet>,
     pruned_tables: Mutex<BTreeSet<TableId>>,
-    /// The reachable homes that earlier runs of the statement could not read.
-    excluded_homes: NodeSet,
+    excluded_homes: ExcludedHomes,
     /// Set when the statement must start again.
-    next_excluded_homes: OnceLock<NodeSet>,
-    /// In a remote session, the nodes that the client's node saw as readable.
-    routed_nodes: Option<NodeSet>,
-    /// Those of them that became unreadable. Only the client's node can bind the statement again.
-    lost_routed_nodes: OnceLock<NodeSet>,
+    next_excluded_homes: OnceLock<ExcludedHomes>,
+    is_routed: bool,
+    /// Set instead in a remote session, because only the client's node can bind the statement again.
+    lost_routed_nodes: OnceLock<ExcludedHomes>,
 }
 
 fn list_readable_nodes(state: &LinkState) -> NodeSet {
     state.get_reachable_nodes().difference(state.get_unreadable_nodes())
 }
 
-fn create_outage_error(topology: &Topology, lost_homes: &NodeSet) -> Error {
-    let names = format_node_names(topology, lost_homes);
-    Error::new(SqlState::UNAVAILABLE, format!("{names} became unreadable during the statement"))
+/// Whether the nodes that a pin of `home` needs are reachable. A home that is fetching rows may
+/// already have the tables of a query.
+fn are_copies_reachable(catalog: &CatalogSnapshot, state: &LinkState, home: NodeId) -> bool {
+    let is_reachable = |&node: &NodeId| state.get_reachable_nodes().contains(node);
+    let candidates = catalog.get_candidates(home);
+    let is_sealed = catalog.seals.get(&home).is_some_and(|seal| seal.position.is_some());
+    is_reachable(&home)
+        || candidates.iter().any(is_reachable) && (is_sealed || candidates.iter().all(is_reachable))
+}
+
+impl ExcludedHomes {
+    fn merge_homes(&self, other: &Self) -> Self {
+        Self {
+            unreadable: self.unreadable.union(&other.unreadable),
+            unavailable: self.unavailable.union(&other.unavailable),
+        }
+    }
+
+    fn list_homes(&self) -> NodeSet {
+        self.unreadable.union(&self.unavailable)
+    }
+
+    fn create_error(&self, topology: &Topology) -> Error {
+        let names = format_node_names(topology, &self.list_homes());
+        Error::new(SqlState::UNAVAILABLE, format!("{names} became unreadable during the statement"))
+    }
+}
+
+impl Session {
+    /// Makes a statement that reads no fragment start again if it assumed a copy that no node can
+    /// pin. One that reads fragments learns that from its own pins.
+    pub(crate) async fn probe_listed_copies(&self) -> Result<(), Error> {
+        let Some(seen_nodes) = self.node_selection.find_seen_nodes() else { return Ok(()) };
+        let catalog = &self.bound_catalog;
+        // Monitoring polls the other columns, and must not wait for probes.
+        let may_read_column = |text: &str| {
+            let text = text.to_ascii_lowercase();
+            ["has_current_copy", "*", "table "].iter().any(|pattern| text.contains(pattern))
+        };
+        if !may_read_column(&self.statement_text) && self.bound_views.lock().is_empty() {
+            return Ok(());
+        }
+        let homes = seen_nodes.with_current_copy.difference(&seen_nodes.readable);
+        let unavailable = self.node.executor.probe_homes(catalog, &homes).await;
+        if unavailable.is_empty() {
+            return Ok(());
+        }
+        let lost_homes = ExcludedHomes { unavailable, ..ExcludedHomes::default() };
+        Err(self.node_selection.exclude_homes(&catalog.topology, &lost_homes))
+    }
 }
 
 impl NodeSelection {
@@ -55,55 +120,75 @@ impl NodeSelection {
         self.pruned_homes.lock().extend(homes.iter());
     }
 
-    pub fn with_excluded_homes(excluded_homes: NodeSet) -> Self {
+    pub fn with_excluded_homes(excluded_homes: ExcludedHomes) -> Self {
         Self { excluded_homes, ..Self::default() }
     }
 
-    pub fn with_routed_nodes(nodes: NodeSet) -> Self {
-        Self { routed_nodes: Some(nodes).filter(|nodes| !nodes.is_empty()), ..Self::default() }
+    pub fn with_routed_nodes(nodes: Option<SeenNodes>) -> Self {
+        let seen_nodes = nodes.map_or_else(OnceLock::new, OnceLock::from);
+        Self { seen_nodes, is_routed: true, ..Self::default() }
     }
 
-    pub fn get_lost_routed_nodes(&self) -> Option<NodeSet> {
+    pub fn get_lost_routed_nodes(&self) -> Option<ExcludedHomes> {
         self.lost_routed_nodes.get().cloned()
     }
 
-    /// Returns the nodes that the statement saw as readable, if it has read `cutwise.nodes`.
-    pub fn list_seen_nodes(&self) -> Option<NodeSet> {
-        let own_nodes = || self.link_state.get().map(|state| self.list_selectable_nodes(state));
-        self.routed_nodes.clone().or_else(own_nodes)
+    pub fn get_seen_nodes(&self, catalog: &CatalogSnapshot, state: &LinkState) -> &SeenNodes {
+        self.seen_nodes.get_or_init(|| {
+            let nodes = catalog.topology.list_nodes();
+            let copied = nodes.iter().filter(|&home| are_copies_reachable(catalog, state, home));
+            SeenNodes {
+                readable: list_readable_nodes(state).difference(&self.excluded_homes.list_homes()),
+                with_current_copy: NodeSet::from_iter(copied)
+                    .difference(&self.excluded_homes.unavailable),
+            }
+        })
     }
 
-    /// Makes the statement start again without `lost_homes`, which another node could not read.
-    pub fn exclude_homes(&self, topology: &Topology, lost_homes: &NodeSet) -> Error {
-        self.next_excluded_homes.get_or_init(|| self.excluded_homes.union(lost_homes));
-        create_outage_error(topology, lost_homes)
+    /// Returns `None` unless the statement has read `cutwise.nodes`.
+    pub fn find_seen_nodes(&self) -> Option<&SeenNodes> {
+        self.seen_nodes.get()
     }
 
-    /// Returns the nodes for which `is_readable` is true.
-    pub fn list_selectable_nodes(&self, state: &LinkState) -> NodeSet {
-        list_readable_nodes(state).difference(&self.excluded_homes)
+    /// Whether `has_current_copy` is true for an unreadable home, and no run has tested a copy yet.
+    pub fn has_unprobed_homes(&self) -> bool {
+        !self.is_routed
+            && self.excluded_homes.unavailable.is_empty()
+            && self
+                .find_seen_nodes()
+                .is_some_and(|nodes| !nodes.with_current_copy.is_subset(&nodes.readable))
     }
 
-    /// Returns `None` unless [`Self::wait_for_outage`] has completed.
-    pub fn get_next_excluded_homes(&self) -> Option<NodeSet> {
+    /// Makes the statement start again without `lost_homes`.
+    pub fn exclude_homes(&self, topology: &Topology, lost_homes: &ExcludedHomes) -> Error {
+        self.next_excluded_homes.get_or_init(|| self.excluded_homes.merge_homes(lost_homes));
+        lost_homes.create_error(topology)
+    }
+
+    /// Returns `None` unless the statement must start again.
+    pub fn get_next_excluded_homes(&self) -> Option<ExcludedHomes> {
         self.next_excluded_homes.get().cloned()
     }
 
-    /// Completes when a home of `request` that the statement saw as readable no longer is.
+    /// Completes when a home of `request` is no longer readable, or has no current copy, although
+    /// the statement saw that.
     pub fn wait_for_outage(
         self: Arc<Self>,
         node: &Node,
         request: &QueryRequest,
     ) -> impl Future<Output = Error> + use<> {
-        let watch = self.list_seen_nodes().map(|nodes| {
+        let watch = self.find_seen_nodes().map(|nodes| {
             let homes: NodeSet =
                 request.plan.list_scans().iter().flat_map(|scan| scan.homes.iter()).collect();
-            (homes.intersection(&nodes), node.mesh.watch_link_state())
+            let copied_homes = homes.intersection(&nodes.with_current_copy);
+            (homes.intersection(&nodes.readable), copied_homes, node.mesh.watch_link_state())
         });
         let (mut unavailable_homes, topology) =
             (request.unavailable_homes.subscribe(), request.catalog.topology.clone());
         async move {
-            let Some((homes, mut states)) = watch else { return std::future::pending().await };
+            let Some((homes, copied_homes, mut states)) = watch else {
+                return std::future::pending().await;
+            };
             let find_disconnected_homes = async {
                 let outage = states.wait_for(|state| !homes.is_subset(&list_readable_nodes(state)));
                 outage.await.ok().map(|state| homes.difference(&list_readable_nodes(&state)))
@@ -111,8 +196,8 @@ impl NodeSelection {
             let find_unavailable_homes = async {
                 loop {
                     let failure = unavailable_homes
-                        .wait_for(|failed| !failed.intersection(&homes).is_empty());
-                    let suspects = failure.await.ok()?.intersection(&homes);
+                        .wait_for(|failed| !failed.intersection(&copied_homes).is_empty());
+                    let suspects = failure.await.ok()?.intersection(&copied_homes);
                     tokio::time::sleep(UNAVAILABLE_HOME_TIMEOUT).await;
                     let confirmed = unavailable_homes.borrow().intersection(&suspects);
                     if !confirmed.is_empty() {
@@ -120,28 +205,29 @@ impl NodeSelection {
                     }
                 }
             };
-            let (excluded_homes, lost_homes) = tokio::select! {
+            let mut lost_homes = ExcludedHomes::default();
+            tokio::select! {
                 biased;
-                Some(lost_homes) = find_disconnected_homes => (self.excluded_homes.clone(), lost_homes),
-                Some(lost_homes) = find_unavailable_homes => (self.excluded_homes.union(&lost_homes), lost_homes),
+                Some(homes) = find_disconnected_homes => lost_homes.unreadable = homes,
+                Some(homes) = find_unavailable_homes => lost_homes.unavailable = homes,
                 else => std::future::pending().await,
-            };
-            match self.routed_nodes {
-                Some(_) => self.lost_routed_nodes.get_or_init(|| lost_homes.clone()),
-                None => self.next_excluded_homes.get_or_init(|| excluded_homes),
-            };
-            create_outage_error(&topology, &lost_homes)
+            }
+            let error = lost_homes.create_error(&topology);
+            if self.is_routed {
+                self.lost_routed_nodes.get_or_init(|| lost_homes);
+            } else {
+                // The next binding takes the unreadable homes from this node's link state.
+                lost_homes.unreadable = NodeSet::new();
+                self.exclude_homes(&topology, &lost_homes);
+            }
+            error
         }
     }
 
     /// Fails if fragments were pruned while no node was readable, as just after a blackout.
     pub fn check_any_node_readable(&self, catalog: &CatalogSnapshot) -> Result<(), Error> {
         let (homes, tables) = (self.pruned_homes.lock(), self.pruned_tables.lock());
-        if homes.is_empty()
-            || self
-                .link_state
-                .get()
-                .is_none_or(|state| !self.list_selectable_nodes(state).is_empty())
+        if homes.is_empty() || self.find_seen_nodes().is_none_or(|nodes| !nodes.readable.is_empty())
         {
             return Ok(());
         }
@@ -157,8 +243,7 @@ impl NodeSelection {
 
     /// Returns the notice that names every unreadable node that the statement left out.
     pub fn describe_omitted_nodes(&self, topology: &Topology) -> Option<String> {
-        let state = self.link_state.get()?;
-        let omitted_homes = self.pruned_homes.lock().difference(&self.list_selectable_nodes(state));
+        let omitted_homes = self.pruned_homes.lock().difference(&self.find_seen_nodes()?.readable);
         let names = Vec::from_iter(omitted_homes.iter().map(|home| topology.get_name(home)));
         (!names.is_empty()).then(|| format!("left out the unreadable nodes {}", names.join(", ")))
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::{Parameter, Statement};
-use cutwise_types::{Error, NodeSet, Result, SqlState, TimeZone};
+use cutwise_types::{Error, Result, SqlState, TimeZone};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ use crate::commit::convert_damage_error;
 use crate::cursors::Cursor;
 use crate::login::Login;
 use crate::prepared::PreparedStatements;
-use crate::readable_nodes::NodeSelection;
+use crate::readable_nodes::{ExcludedHomes, NodeSelection};
 use crate::result::check_local_times;
 use crate::routing::{Binding, check_reply_size};
 use crate::settings::{
@@ -72,8 +72,7 @@ pub struct Session {
     pub(crate) bound_catalog: Arc<CatalogSnapshot>,
     pub(crate) bound_views: Arc<Mutex<BTreeSet<String>>>,
     pub(crate) node_selection: Arc<NodeSelection>,
-    /// The reachable homes that the current statement found unreadable.
-    pub(crate) excluded_homes: NodeSet,
+    pub(crate) excluded_homes: ExcludedHomes,
     /// Set if the statement failed before any effect, because a definition changed since its binding.
     pub(crate) is_binding_outdated: bool,
     /// An optimization barrier keeps filters and aggregates out of a join, so a statement first runs
@@ -121,7 +120,7 @@ impl Session {
             statement_start_time: Instant::now(),
             statement_number: 0,
             node_selection: Arc::default(),
-            excluded_homes: NodeSet::new(),
+            excluded_homes: ExcludedHomes::default(),
             is_binding_outdated: false,
             omits_optional_barriers: false,
             barrier_free_savepoint_id: None,
@@ -345,7 +344,7 @@ impl Session {
         is_retry: bool,
     ) -> Result<Outcome> {
         let (mut restart_count, remaining_read_count) = (0, self.transaction.remaining_read_count);
-        self.excluded_homes = NodeSet::new();
+        self.excluded_homes = ExcludedHomes::default();
         let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
         // Only a whole transaction writes rows before it has evaluated all of them.
         let mut earlier_writes = self.is_whole_transaction.then(|| self.transaction.writes.clone());
@@ -358,7 +357,7 @@ impl Session {
                 if Instant::now() >= deadline {
                     return Err(error);
                 }
-                self.excluded_homes = NodeSet::new();
+                self.excluded_homes = ExcludedHomes::default();
                 tokio::time::sleep(READABLE_NODE_POLL_INTERVAL).await;
                 continue;
             }

@@ -9,6 +9,15 @@ use crate::requests::JobRequest;
 use crate::retry::RetryState;
 use crate::{JobNode, ReplicaHosts};
 
+impl JobNode {
+    /// Returns those of `homes` that no reachable node can pin.
+    pub async fn probe_homes(&self, catalog: &CatalogSnapshot, homes: &NodeSet) -> NodeSet {
+        let mut state = RetryState::default();
+        state.suspect_homes.extend(homes.iter());
+        state.choose_hosts(self, catalog, homes, &[]).await.1
+    }
+}
+
 impl RetryState {
     /// Returns the hosts of those `homes` that must be read from a replica, and the homes that
     /// cannot be read at all.

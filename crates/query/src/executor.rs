@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use cutwise_catalog::CatalogSnapshot;
 use cutwise_execution::RankExecutor;
 use cutwise_inference::InferenceCache;
 use cutwise_job::JobNode;
 use cutwise_metadata::prepare_all_metadata;
 use cutwise_trace::QueryTrace;
-use cutwise_types::{Batch, Error, Result, TableId};
+use cutwise_types::{Batch, Error, NodeSet, Result, TableId};
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
@@ -74,6 +75,11 @@ impl Executor {
     ) -> BoxFuture<'_, Result<Vec<String>>> {
         let mode = if is_analyzed { Mode::ExplainAnalyze } else { Mode::Explain };
         Box::pin(async move { QueryRun::new(&self.state, &request, mode).explain(mode).await })
+    }
+
+    /// Returns those of `homes` that no reachable node can pin.
+    pub async fn probe_homes(&self, catalog: &CatalogSnapshot, homes: &NodeSet) -> NodeSet {
+        self.state.node.probe_homes(catalog, homes).await
     }
 
     /// Gathers every table's statistics and builds the missing holder indexes, for the whole cluster.

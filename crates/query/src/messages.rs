@@ -46,7 +46,7 @@ pub(crate) fn create_unavailable_error(
     let advice = match format_table_names(&|scanned| scanned.is_subset(homes)) {
         names if names.is_empty() => {
             "to leave them out, add the predicate cutwise_node IN (SELECT \
-            node FROM cutwise.nodes WHERE is_readable)"
+            node FROM cutwise.nodes WHERE has_current_copy)"
                 .into()
         }
         names => {

@@ -253,7 +253,7 @@ impl Session {
             statement_text: truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS).into(),
             settings: self.get_settings().list_overrides(),
             rollback_id: None,
-            readable_nodes: self.node_selection.list_seen_nodes().unwrap_or_default(),
+            seen_nodes: self.node_selection.find_seen_nodes().cloned(),
             savepoint_ids: self
                 .transaction
                 .savepoints

@@ -11,8 +11,10 @@ use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_query::is_binding_valid;
 use cutwise_sql::{OnConflict, Returning};
-use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
+use cutwise_types::{Error, Result, SqlState, TableId};
 use serde::{Deserialize, Serialize};
+
+use crate::readable_nodes::{ExcludedHomes, SeenNodes};
 
 /// A remote session rolls back after this long without a message.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -58,8 +60,8 @@ pub struct Step {
     /// Whether the transaction commits after `operation`.
     pub is_last: bool,
     pub operation: Operation,
-    /// The nodes that the statement saw as `is_readable`. Empty if it did not read `cutwise.nodes`.
-    pub readable_nodes: NodeSet,
+    /// `None` if the statement did not read `cutwise.nodes`.
+    pub seen_nodes: Option<SeenNodes>,
 }
 
 /// Rows are encoded batches with every column of the table.
@@ -95,8 +97,8 @@ pub enum StepReply {
     NewerCatalog(u64),
     /// The remote session has ended, or the home has restarted.
     UnknownSession,
-    /// The step had no effect, because these of its `readable_nodes` became unreadable.
-    UnreadableHomes(NodeSet),
+    /// The step had no effect, because these of its `seen_nodes` became unreadable.
+    UnreadableHomes(ExcludedHomes),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -113,7 +115,7 @@ pub struct Binding {
     pub catalog: Arc<CatalogSnapshot>,
     pub view_names: Vec<String>,
     /// As in [`Step`].
-    pub readable_nodes: NodeSet,
+    pub seen_nodes: Option<SeenNodes>,
     tables: Vec<TableId>,
 }
 
@@ -138,7 +140,7 @@ impl Binding {
         if let Operation::Modify { plan, .. } | Operation::Query(plan) = operation {
             tables.extend(plan.list_scans().iter().map(|scan| scan.table));
         }
-        Self { catalog, view_names, readable_nodes: NodeSet::new(), tables }
+        Self { catalog, view_names, seen_nodes: None, tables }
     }
 
     pub fn check_catalog(&self, current: &CatalogSnapshot) -> Result<()> {

@@ -52,7 +52,7 @@ impl Session {
             table.ok_or_else(|| Error::internal(format!("table {id:?} is not in the catalog")))
         };
         let mut binding = Binding::new(&step.operation, catalog.clone(), step.view_names);
-        binding.readable_nodes = step.readable_nodes;
+        binding.seen_nodes = step.seen_nodes;
         self.routed_binding = Some(binding);
         let text: Arc<str> = step.statement_text.into();
         self.record_statement_start(text.clone());
@@ -127,7 +127,7 @@ impl Session {
                 .inspect_err(|_| self.is_binding_outdated = true)?;
             self.bound_catalog = binding.catalog.clone();
             self.node_selection =
-                Arc::new(NodeSelection::with_routed_nodes(binding.readable_nodes.clone()));
+                Arc::new(NodeSelection::with_routed_nodes(binding.seen_nodes.clone()));
             self.bound_views.lock().extend(binding.view_names.iter().cloned());
         }
         Ok(())

@@ -13,13 +13,13 @@ use crate::bind_context::SessionContext;
 pub fn list_nodes(node: &Node, context: &SessionContext) -> CatalogRelation {
     let (catalog, state) = (&context.catalog, context.node_selection.get_link_state(node));
     let topology = &catalog.topology;
-    let readable_nodes = context.node_selection.list_selectable_nodes(state);
+    let seen_nodes = context.node_selection.get_seen_nodes(catalog, state);
     let incomplete_homes = catalog.list_incomplete_homes();
     TableBuilder::new(topology.list_nodes().iter())
         .add_column("node", |&node| topology.get_name(node).to_owned())
         .add_column("address", |&node| topology.get_address(node).map(str::to_owned))
         .add_column("is_reachable", |&node| state.get_reachable_nodes().contains(node))
-        .add_column("is_readable", |&node| readable_nodes.contains(node))
+        .add_column("is_readable", |&node| seen_nodes.readable.contains(node))
         .add_column("hop_count", |&node| state.get_hop_count(node).map(i64::from))
         .add_column("replica_candidates", |&node| {
             join_names(topology, catalog.get_candidates(node).iter().copied())
@@ -36,6 +36,7 @@ pub fn list_nodes(node: &Node, context: &SessionContext) -> CatalogRelation {
         })
         .add_column("may_lack_writes", |&node| incomplete_homes.contains(node))
         .add_column("diverged_tables", |&node| catalog.list_diverged_tables(node).join(","))
+        .add_column("has_current_copy", |&node| seen_nodes.with_current_copy.contains(node))
         .build()
 }
 

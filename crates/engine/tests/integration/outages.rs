@@ -243,7 +243,7 @@ async fn refusal_advises_no_filter_that_would_empty_a_table() {
     let cluster = crate::harness::start_cluster().await;
     [0, 1, 2].into_iter().for_each(|index| cluster.crash_node(NodeId(index)));
     let script = "
-        3: SELECT count(*) FROM counters => 57P03 WHERE is_readable
+        3: SELECT count(*) FROM counters => 57P03 WHERE has_current_copy
         3: SELECT count(*) FROM counters, regions => 57P03 no other fragment of \"regions\", so retry
         3: SELECT id FROM counters WHERE cutwise_node = 's001' => 57P03 no other fragment of \"counters\"";
     crate::harness::check_script(&cluster, script).await;

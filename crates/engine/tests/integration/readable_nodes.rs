@@ -32,6 +32,8 @@ async fn start_grid() -> TestCluster {
     let text = format!(
         "INSERT INTO meters SELECT id, 'north' FROM generate_series(0, 9) AS id;
          CREATE VIEW live_readings AS SELECT * FROM readings WHERE {predicate};
+         CREATE VIEW current_readings AS SELECT * FROM readings
+             WHERE cutwise_node IN (SELECT node FROM cutwise.nodes WHERE has_current_copy);
          CREATE VIEW live_model AS SELECT * FROM model WHERE {predicate}"
     );
     cluster.run_sql(NodeId(0), &text).await.unwrap();
@@ -56,7 +58,7 @@ async fn every_form_of_the_node_list_prunes_a_disconnected_spur() {
         assert_eq!(actual, "[831]", "{source}");
         assert_eq!(session.take_notices(), ["left out the unreadable nodes s006, s007"]);
     }
-    let script = "0: SELECT sum(kw) FROM readings => 57P03 cutwise_node IN (SELECT node FROM cutwise.nodes WHERE is_readable)
+    let script = "0: SELECT sum(kw) FROM readings => 57P03 cutwise_node IN (SELECT node FROM cutwise.nodes WHERE has_current_copy)
         0: SELECT count(*) FROM readings LEFT JOIN cutwise.nodes ON node = cutwise_node AND is_readable => 57P03 s007
         0: SELECT * FROM marginals('model', ARRAY['storm']) => 57P03 s007";
     check_script(&cluster, script).await;
@@ -227,4 +229,81 @@ async fn routed_statement_starts_again_when_a_selected_node_fails() {
     });
     futures::future::join_all(checks).await;
     check_script(cluster, "0: SELECT count(*), sum(kw) FROM live_readings => [10|2879]").await;
+}
+
+/// The replicas of `s000` answer for it. `s007` and its only replica `s006` are behind `s002`.
+#[tokio::test(start_paused = true)]
+async fn current_copy_includes_the_homes_that_replicas_answer_for() {
+    let cluster = start_grid().await;
+    sleep(Duration::from_secs(3)).await;
+    cluster.crash_node(NodeId(0));
+    sleep(Duration::from_secs(30)).await;
+    let script = "3: SELECT node FROM cutwise.nodes WHERE has_current_copy <> is_readable => [s000]
+        3: SELECT sum(kw) FROM current_readings => [1023]
+        3: SELECT sum(kw) FROM live_readings => [1022]";
+    check_script(&cluster, script).await;
+
+    cluster.crash_node(NodeId(6));
+    sleep(Duration::from_secs(3)).await;
+    let mut session = cluster.open_session(NodeId(3));
+    for source in [
+        "current_readings",
+        "readings WHERE cutwise_node NOT IN (SELECT node FROM cutwise.nodes WHERE NOT has_current_copy)",
+        "readings JOIN cutwise.nodes ON node = cutwise_node WHERE has_current_copy",
+    ] {
+        let actual = run_statement(&mut session, &format!("SELECT sum(kw) FROM {source}")).await;
+        assert_eq!(actual, "[831]", "{source}");
+        assert_eq!(
+            session.take_notices().last().unwrap(),
+            "left out the unreadable nodes s006, s007"
+        );
+    }
+}
+
+/// After a blackout, the replicas of a home that stays off are reachable, but may be old.
+#[tokio::test(start_paused = true)]
+async fn restarted_replicas_are_no_current_copy() {
+    let cluster = start_grid().await;
+    sleep(Duration::from_secs(3)).await;
+    [8, 9].into_iter().for_each(|index| cluster.crash_node(NodeId(index)));
+    cluster.start_node(NodeId(8)).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    let script =
+        "0: SELECT node FROM cutwise.nodes WHERE NOT has_current_copy ORDER BY 1 => [s008, s009]
+        0: SELECT count(*) FROM (SELECT * FROM cutwise.nodes) nodes WHERE has_current_copy => [8]";
+    check_script(&cluster, script).await;
+    let (mut session, start_time) = (cluster.open_session(NodeId(0)), Instant::now());
+    assert_eq!(run_statement(&mut session, "SELECT sum(kw) FROM current_readings").await, "[255]");
+    assert_eq!(session.take_notices(), ["left out the unreadable nodes s008, s009"]);
+    assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn routed_statement_keeps_a_failed_home_that_has_a_current_copy() {
+    let cluster = start_grid().await;
+    sleep(Duration::from_secs(3)).await;
+    cluster.get_pause_switch(NodeId(9)).set_paused(true);
+    let script = "0: UPDATE readings SET meter_id = (SELECT sum(kw) FROM current_readings) WHERE cutwise_node = 's003' RETURNING meter_id => [1023]";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn periodic_write_needs_one_round_trip_and_is_not_sent_after_an_isolation() {
+    const TEXT: &str = "INSERT INTO readings VALUES (3, 2)";
+    for lead_time_ms in [25, 100, 450] {
+        let cluster = start_grid().await;
+        let (start_time, mut latencies) = (Instant::now(), Vec::new());
+        for index in 3..9 {
+            let time = start_time + Duration::from_secs(index);
+            tokio::time::sleep_until(time).await;
+            cluster.run_sql(NodeId(3), TEXT).await.unwrap();
+            latencies.push(time.elapsed());
+        }
+        assert!(latencies[5] + Duration::from_millis(5) < latencies[0], "{latencies:?}");
+        tokio::time::sleep_until(start_time + Duration::from_millis(9_000 - lead_time_ms)).await;
+        cluster.network.isolate_node(NodeId(3));
+        sleep(Duration::from_millis(lead_time_ms)).await;
+        let script = format!("3: {TEXT} => 40003\n3: SELECT count(*) FROM live_readings => [7]");
+        check_script(&cluster, &script).await;
+    }
 }

@@ -5,6 +5,9 @@ use cutwise_types::ViewEnvironment;
 use super::Binder;
 use super::scope::Scope;
 
+/// The views of this catalog format have neither a mark nor the column counts of system tables.
+const UNMARKED_FORMAT: usize = 3;
+
 /// A catalog format, a relation of `cutwise` or `pg_catalog` that has changed since, and its columns.
 const EARLIER_COLUMNS: &[(usize, &str, &str)] = &[
     (
@@ -91,14 +94,22 @@ const EARLIER_COLUMNS: &[(usize, &str, &str)] = &[
         "oid typname typelem typarray typlen typnamespace typtype typdelim typnotnull typbasetype \
          typtypmod typcollation typrelid typdefault",
     ),
+    (
+        UNMARKED_FORMAT,
+        "nodes",
+        "node address is_reachable is_readable hop_count replica_candidates is_voter is_retired \
+         is_sealed is_lost is_disk_writable may_lack_writes diverged_tables",
+    ),
 ];
 
 impl Binder<'_> {
     /// `scope` has the current columns of the system relation `name`.
     pub(super) fn restore_earlier_columns(&self, name: &str, scope: &mut Scope) {
-        let Some(&format) = self.visible_column_counts.get(ViewEnvironment::FORMAT_KEY) else {
+        let counts = &self.visible_column_counts;
+        if !self.is_in_view || counts.contains_key(&ViewEnvironment::format_system_key(name)) {
             return;
-        };
+        }
+        let format = counts.get(ViewEnvironment::FORMAT_KEY).copied().unwrap_or(UNMARKED_FORMAT);
         if let Some((.., names)) =
             EARLIER_COLUMNS.iter().find(|entry| (entry.0, entry.1) == (format, name))
         {
