@@ -31,12 +31,6 @@ const MAX_DEVIATION: Duration = Duration::from_millis(50);
 /// A period is recognized after four writes, so this suffices for about ten writers.
 const HISTORY_LENGTH: usize = 32;
 
-pub(super) fn get_policy() -> &'static str {
-    static POLICY: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("CUTWISE_PING_POLICY").unwrap_or_default());
-    &POLICY
-}
-
 /// Performs no I/O.
 #[derive(Default)]
 pub(crate) struct PingSchedule {
@@ -85,13 +79,6 @@ impl PingSchedule {
     /// Records a write that found no pending entry, and predicts its writer's next one.
     pub fn handle_write(&mut self, now: Instant) {
         if is_recent(self.append_reply_time, now) {
-            return;
-        }
-        if get_policy() == "continuous" {
-            let (reply_time, end_time) = (now + 2 * PING_INTERVAL, now + Duration::from_secs(10));
-            self.predictions = vec![Prediction { write_time: now, reply_time, end_time }];
-        }
-        if !get_policy().is_empty() {
             return;
         }
         self.predictions.retain(|prediction| prediction.write_time > now + PING_INTERVAL);
@@ -169,10 +156,8 @@ pub(super) async fn wait_for_reply(
     copy: &LocalCopy,
     node: NodeId,
 ) -> Result<()> {
-    let has_reply = |state: &CopyState| {
-        (get_policy() != "session" && state.get_home().pings.has_recent_reply(Instant::now()))
-            .into()
-    };
+    let has_reply =
+        |state: &CopyState| state.get_home().pings.has_recent_reply(Instant::now()).into();
     tokio::select! {
         biased;
         result = exchange_ping(context, copy, node) => result,

@@ -171,12 +171,7 @@ impl Replicator<'_> {
             && last.position > session.ping_position
         {
             session.ping_position = last.position;
-            let needs_ping = match super::pings::get_policy() {
-                "none" => false,
-                "session" => session.reply_time.elapsed() > Duration::from_millis(20),
-                _ => !state.get_home().pings.has_recent_reply(Instant::now()),
-            };
-            if needs_ping {
+            if !state.get_home().pings.has_recent_reply(Instant::now()) {
                 return Readiness::Ready(Step::Ping);
             }
         }
