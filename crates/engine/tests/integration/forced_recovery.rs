@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cutwise_engine::TestCluster;
 use cutwise_storage::{Disk, DiskImage};
+use cutwise_topology::Topology;
 use cutwise_types::NodeId;
 use tokio::time::sleep;
 
@@ -394,6 +395,32 @@ async fn witness_knows_of_a_write_that_a_silently_failed_candidate_has_missed() 
     cluster.network.heal_all();
     restart_on_images(&cluster, images).await;
     check_script(&cluster, &format!("4: {INSERT} => 57P03 has lost acknowledged writes")).await;
+}
+
+/// In a ring, the only witness of the write is the other neighbour of the lost candidate.
+#[tokio::test(start_paused = true)]
+async fn home_on_an_old_disk_polls_the_witness_behind_a_lost_candidate() {
+    let pairs = Vec::from_iter((0..6).map(|index| (index, (index + 1) % 6)));
+    let cluster = start_cluster(Topology::from_pairs(6, &pairs).unwrap()).await;
+    let home = NodeId(0);
+    let &[first, second] = cluster.genesis.get_candidates(home) else { panic!("no candidates") };
+    sleep(10 * SECOND).await;
+    let image = cluster.get_disk(home).take_image();
+    set_partition(&cluster, &[second]);
+    cluster.run_sql(home, INSERT).await.unwrap();
+    cluster.crash_node(home);
+    cluster.crash_node(first);
+    cluster.network.heal_all();
+    restart_on_images(&cluster, vec![(home, image)]).await;
+    let script = format!(
+        "3: ALTER CLUSTER DECLARE LOST '{}' => ALTER CLUSTER
+         3: {COUNT} => 57P03 s000
+         0: {INSERT} => 57P03 has lost acknowledged writes",
+        cluster.genesis.topology.get_name(first)
+    );
+    check_script(&cluster, &script).await;
+    return_node(&cluster, first).await;
+    assert_eq!(retry_statement(&cluster, NodeId(3), COUNT).await, ["7"]);
 }
 
 #[tokio::test(start_paused = true)]

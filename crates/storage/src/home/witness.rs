@@ -134,8 +134,16 @@ pub(super) async fn poll_witnesses(
         false if position == Position::default() => Instant::now() + EMPTY_LOG_ROUTE_TIMEOUT,
         false => Instant::now() + ROUTE_TIMEOUT,
     };
-    let mut witnesses = list_witnesses(context, context.node, candidates);
-    if let Some(loss) = context.get_configuration().find_open_loss(context.node, position) {
+    // `candidates` omits the lost ones, whose neighbours may have recorded the last writes.
+    let (configuration, logged) =
+        (context.get_configuration(), copy.read_state().fragment.candidates.clone());
+    let lists = [candidates, &logged, configuration.get_candidates(context.node)];
+    let mut witnesses = NodeSet::new();
+    for list in lists {
+        let nodes = list_witnesses(context, context.node, list);
+        witnesses.extend(nodes.iter().filter(|node| !candidates.contains(node)));
+    }
+    if let Some(loss) = configuration.find_open_loss(context.node, position) {
         witnesses.extend(loss.candidates.iter().filter(|node| !candidates.contains(node)));
     }
     let nodes = witnesses.iter().chain(candidates.iter().copied());
