@@ -150,22 +150,7 @@ pub(super) async fn send_early_pings(context: &Context, copy: &LocalCopy) {
     }
 }
 
-/// Returns when `node` has answered a ping, or any candidate that can confirm entries has replied.
-pub(super) async fn wait_for_reply(
-    context: &Context,
-    copy: &LocalCopy,
-    node: NodeId,
-) -> Result<()> {
-    let has_reply =
-        |state: &CopyState| state.get_home().pings.has_recent_reply(Instant::now()).into();
-    tokio::select! {
-        biased;
-        result = exchange_ping(context, copy, node) => result,
-        () = copy.wait_until(has_reply) => Ok(()),
-    }
-}
-
-async fn exchange_ping(context: &Context, copy: &LocalCopy, node: NodeId) -> Result<()> {
+pub(super) async fn exchange_ping(context: &Context, copy: &LocalCopy, node: NodeId) -> Result<()> {
     let send_time = Instant::now();
     context.call_peer::<()>(node, copy.home, Request::Ping, Class::Control, CALL_TIMEOUT).await?;
     copy.update_state(|state| state.handle_ping_reply(node, send_time));

@@ -15,7 +15,7 @@ use cutwise_types::{Error, NodeId, Result};
 use tokio::time::Instant;
 
 use super::inspect_candidates;
-use super::pings::wait_for_reply;
+use super::pings::exchange_ping;
 use crate::Position;
 use crate::bulk::request_staging;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
@@ -92,7 +92,7 @@ impl Replicator<'_> {
         let mut session = self.open_session().await?;
         loop {
             match self.copy.wait_until(|state| self.plan_step(state, &mut session)).await {
-                Step::Ping => wait_for_reply(self.context, self.copy, self.node).await?,
+                Step::Ping => exchange_ping(self.context, self.copy, self.node).await?,
                 Step::Stage(id) => self.stage_segment(&mut session, id).await?,
                 Step::Append => self.append_entries(&mut session).await?,
                 Step::End => return Err(create_refusal("the candidate is being removed")),
