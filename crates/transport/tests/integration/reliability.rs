@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use crate::*;
 
 const FLOW_COUNT: u64 = 300;
+const CORNERS: [u16; 4] = [0, 3, 12, 15];
 
 fn block_link(mesh: &TestMesh, first: u16, second: u16, is_blocked: bool) {
     mesh.network.set_blocked(NodeId(first), NodeId(second), is_blocked);
@@ -87,16 +88,17 @@ async fn a_retried_query_does_not_overtake_a_younger_one_again() {
     assert_eq!(mesh[1].subscribe(SERVICE).recv().await.unwrap().payload.len(), 25_000);
 }
 
-/// Sends one message on each flow between the corners of a grid, and calls `inject_fault` before each.
+/// Sends one message on each flow between `endpoints` of a grid, and calls `inject_fault` before each.
 /// Returns the flows whose message arrived, and those for which a loss was reported.
 async fn send_under_faults(
     seed: u64,
+    endpoints: &[u16],
     mut inject_fault: impl FnMut(&mut TestMesh, &mut ChaCha8Rng),
 ) -> [BTreeSet<u64>; 2] {
-    const CORNERS: [u16; 4] = [0, 3, 12, 15];
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut mesh = TestMesh::start(TopologyKind::Grid, 16).await;
-    let subscriptions = CORNERS.map(|node| mesh[node.into()].subscribe(SERVICE));
+    let subscriptions =
+        Vec::from_iter(endpoints.iter().map(|&node| mesh[node.into()].subscribe(SERVICE)));
     let mut events = Vec::new();
     for flow in 1..=FLOW_COUNT {
         let run_count = mesh.run_count;
@@ -104,13 +106,13 @@ async fn send_under_faults(
         if flow == 1 || mesh.run_count > run_count {
             events.extend(mesh.nodes.iter().map(|(node, _)| node.subscribe_events()));
         }
-        let [source, destination] = [(); 2].map(|()| CORNERS[random.random_range(0..4)]);
+        let [source, destination] =
+            [(); 2].map(|()| endpoints[random.random_range(0..endpoints.len())]);
         let class = Class::Reliable { flow, is_control: flow < 20 };
         let payload = create_payload(100 * flow as usize);
         mesh[source.into()].send_multipath(NodeId(destination), SERVICE, class, payload).unwrap();
         sleep(Duration::from_millis(random.random_range(0..100))).await;
     }
-    mesh.network.heal_all();
     sleep(10 * SECOND).await;
 
     let mut delivered_flows = BTreeSet::new();
@@ -145,7 +147,8 @@ async fn no_link_fault_loses_a_message() {
                 _ => {}
             }
         };
-        let [delivered_flows, _] = send_under_faults(seed, inject_fault).await;
+        let [delivered_flows, _] =
+            send_under_faults(seed, &Vec::from_iter(0..16), inject_fault).await;
         assert_eq!(delivered_flows.len() as u64, FLOW_COUNT, "seed {seed}");
     }
 }
@@ -153,13 +156,15 @@ async fn no_link_fault_loses_a_message() {
 #[tokio::test(start_paused = true)]
 async fn every_message_that_a_crash_or_a_partition_loses_is_reported() {
     let mut lost_count = 0;
-    for seed in 0..20 {
+    for (seed, has_crashes) in (0..20).flat_map(|seed| [(seed, true), (seed, false)]) {
+        // The messages of a crashed endpoint are lost without a report.
+        let endpoints = if has_crashes { CORNERS.to_vec() } else { Vec::from_iter(0..16) };
         let inject_fault = |mesh: &mut TestMesh, random: &mut ChaCha8Rng| {
             let relay =
                 NodeId([1, 2, 4, 5, 6, 7, 8, 9, 10, 11, 13, 14][random.random_range(0..12)]);
             let link = mesh.topology.get_links()[random.random_range(0..24)];
             match random.random_range(0..40) {
-                0 | 1 => {
+                0 | 1 if has_crashes => {
                     mesh.nodes[relay.index()].1.cancel();
                     mesh.nodes[relay.index()] = mesh.start_node(relay);
                 }
@@ -170,7 +175,7 @@ async fn every_message_that_a_crash_or_a_partition_loses_is_reported() {
                 _ => {}
             }
         };
-        let [delivered_flows, lost_flows] = send_under_faults(seed, inject_fault).await;
+        let [delivered_flows, lost_flows] = send_under_faults(seed, &endpoints, inject_fault).await;
         for flow in (1..=FLOW_COUNT).filter(|flow| !delivered_flows.contains(flow)) {
             assert!(lost_flows.contains(&flow), "seed {seed}, flow {flow}");
             lost_count += 1;
