@@ -226,7 +226,9 @@ def time_duckdb(directory: Path, query: Query, cores: list[int]) -> Result:
 
 
 def open_clickhouse(directory: Path, thread_count: int) -> Any:
-    connection = importlib.import_module("chdb.session").Session(str(directory / "clickhouse"))
+    connection = importlib.import_module("chdb.session").Session(
+        str(directory / "clickhouse")
+    )
     connection.query(
         f"SET max_threads = {thread_count}, join_use_nulls = 1, session_timezone = 'UTC'"
     )
