@@ -52,3 +52,9 @@ assumes a single link, five times the time by which the plan was chosen. Exchang
 
 Two generated workloads of 60 shapes on 32 nodes (seeds 310010 and 770103, `--rows 600000`) took 0.97 and 0.99 times the rounds of `c8142634`, as a geometric mean
 of one run each. Five queries took under 0.8 times, and two took 1.4 and 1.5 times with unchanged exchanges. No answer was wrong or refused.
+
+## On 640 machines
+
+The first full-size run with the bound still took 26 s in three attempts, and ended with a `Shuffle`. Its trace has no plans, so the causes are from the sizes and the code. Nearly every
+feeder has a moved meter, so the first attempt measured 9.2 million rows in one exchange. The correction scaled the source nodes with the rows, to over a quarter of the mesh, and the `Shuffle` lost its region's
+cut. `ToNode` was also priced as if its rows crossed the mesh. The bound now grows only if few rows had set it, and the rows of a local key are priced at two hops. These two changes have not been measured at full size.

@@ -254,12 +254,14 @@ impl Planner<'_> {
         Rc::new(nodes.iter().step_by(nodes.len().div_ceil(MAX_SHUFFLE_RECEIVER_COUNT)).collect())
     }
 
-    /// Prices `message_count` individually routed messages that have the rows of `input`.
+    /// Prices `message_count` individually routed messages that have the rows of `input`, and travel
+    /// at most `max_hop_count` hops.
     pub fn price_routed_rows(
         &self,
         input: &PlanAlternative,
         receivers: &Rc<NodeSet>,
         message_count: f64,
+        max_hop_count: f64,
     ) -> Transfer {
         let size = self.estimator.estimate_message_size(input);
         let total_bytes = size.sent_bytes + message_count * MESSAGE_OVERHEAD_BYTES;
@@ -267,8 +269,9 @@ impl Planner<'_> {
             self.network.get_span(self.context.coordinator, receivers).farthest_terminal;
         let span = self.network.get_span(farthest_receiver, &input.nodes);
         let endpoint_share = input.profile.get_busiest_share().max(1.0 / receivers.len() as f64);
-        let busiest_share =
-            self.network.estimate_busiest_share(span.hop_count / 2.0, endpoint_share);
+        let busiest_share = self
+            .network
+            .estimate_busiest_share(span.hop_count.min(max_hop_count) / 2.0, endpoint_share);
         Transfer {
             collective: None,
             total_bytes,
@@ -288,8 +291,12 @@ impl Planner<'_> {
         receivers: &Rc<NodeSet>,
     ) -> Rc<PlanAlternative> {
         let receiver_count = receivers.len() as f64;
-        let mut transfer =
-            self.price_routed_rows(input, receivers, input.nodes.len() as f64 * receiver_count);
+        let mut transfer = self.price_routed_rows(
+            input,
+            receivers,
+            input.nodes.len() as f64 * receiver_count,
+            f64::INFINITY,
+        );
         charge_region_cut(self, input, &mut transfer);
         let mut profile = input.profile.clone();
         profile.redistribute(receiver_count);

@@ -14,7 +14,7 @@ const EXTRA_KEY_EXPONENT: f64 = 0.8;
 const MIN_UNMATCHED_SHARE: f64 = 0.05;
 
 /// The rows of a key with at most this many holders are assumed to be on the same nodes in each table.
-const MAX_LOCAL_HOLDER_COUNT: f32 = 4.0;
+pub const MAX_LOCAL_HOLDER_COUNT: f32 = 4.0;
 
 /// How the keys of two inputs match. Each array has the left input first.
 pub struct KeyMatch {

@@ -384,12 +384,17 @@ impl Profile {
     /// Corrects the estimates to a measured `row_count`.
     pub fn correct_row_count(&mut self, row_count: f64) {
         let growth = (row_count / self.row_count).max(1.0);
+        // Further rows are on the same nodes, unless there were so few that their number bounded the nodes.
+        const MIN_NODE_ROW_COUNT: f64 = 16.0;
+        if self.row_count < MIN_NODE_ROW_COUNT * self.source_node_count {
+            self.source_node_count *= growth;
+        }
         self.update_counts(|count| *count = count.scale(growth));
         for ColumnProfile { estimate, .. } in &mut self.columns {
             estimate.distinct_count = estimate.distinct_count.min(estimate.domain_size);
         }
         self.row_count = row_count;
-        self.source_node_count *= growth;
+
         self.limit_distinct_counts();
     }
 

@@ -12,6 +12,7 @@ use cutwise_expression::{Expr, Field, Function};
 use cutwise_types::{DataType, NodeSet};
 
 use crate::alternative::{PlanAlternative, compute_hash};
+use crate::estimation::join_estimate::MAX_LOCAL_HOLDER_COUNT;
 use crate::estimation::profile::Profile;
 use crate::output::simplify::find_definition;
 use crate::planner::Planner;
@@ -27,6 +28,9 @@ const HELD_GROUP_SECONDS: f64 = 50e-9;
 const MIN_SHARED_SHARE: f64 = 0.02;
 const UNSEEN_REMOTE_SHARE: f64 = 0.01;
 const SHARED_ROWS_PER_REMOTE_ROW: f64 = 4.0;
+
+/// The holders of a key that has few are assumed to be this near, as for a holder index that is not built.
+const LOCAL_HOP_COUNT: f64 = 2.0;
 
 /// The rows that are not on the node of their key.
 #[derive(Clone, Copy)]
@@ -285,8 +289,17 @@ fn move_rows(
     let remote_rows = Rc::new(PlanAlternative { lineage, ..select_rows(JoinKind::Inner, profile) });
     let remote_rows =
         planner.select_fields(&remote_rows, [fields.clone(), vec![receiver.clone()]].concat());
-    let received_rows =
-        send_to_nodes(planner, &remote_rows, receiver.to_expr(), receivers, slack_bytes);
+    let is_local = |key| input.profile.estimate_expr(key).holder_count <= MAX_LOCAL_HOLDER_COUNT;
+    let has_local_key = input.profile.is_at_source && keys.iter().any(is_local);
+    let max_hop_count = if has_local_key { LOCAL_HOP_COUNT } else { f64::INFINITY };
+    let received_rows = send_to_nodes(
+        planner,
+        &remote_rows,
+        receiver.to_expr(),
+        receivers,
+        slack_bytes,
+        max_hop_count,
+    );
 
     let inputs = vec![resident_rows, planner.select_fields(&received_rows, fields.clone())];
     let mut union = Rc::unwrap_or_clone(planner.create_union(inputs, &fields));
@@ -323,12 +336,13 @@ fn send_to_nodes(
     receiver: Expr,
     receivers: &Rc<NodeSet>,
     slack_bytes: f64,
+    max_hop_count: f64,
 ) -> Rc<PlanAlternative> {
     // Only a node that has rows wins an election.
     let sender_count = input.profile.count_active_nodes();
     let pair_count = sender_count * (receivers.len() as f64).min(input.profile.source_node_count);
     let message_count = input.profile.row_count.min(pair_count);
-    let mut transfer = planner.price_routed_rows(input, receivers, message_count);
+    let mut transfer = planner.price_routed_rows(input, receivers, message_count, max_hop_count);
     transfer.slack_bytes = slack_bytes;
     // The receivers learn their senders by a pass up and down the central tree.
     let centre = planner.network.find_centre(receivers).unwrap_or(planner.context.coordinator);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{Exchange, Plan, ScanSize};
+use cutwise_algebra::{Exchange, ExchangeKind, Plan, ScanSize};
 use cutwise_planner::{ObservedSize, PlannerOptions, list_filtered_scans};
 use cutwise_topology::{Graph, Outages, TopologyKind};
 use cutwise_types::{NodeId, SqlState};
@@ -296,4 +296,29 @@ fn composite_key_is_recognized_through_equal_columns() {
         direct_bytes > 1e6 && indirect_bytes > 1e6,
         "{direct_bytes} and {indirect_bytes} bytes"
     );
+}
+
+/// Moved meters give each feeder partial groups on several neighbours, which no statistic shows.
+#[test]
+fn groups_of_a_region_stay_in_it_after_more_of_them_had_to_move() {
+    let mut grid = create_grid();
+    let (sql, _) =
+        include_str!("../plans/peak_by_feeder_in_one_region.txt").split_once("----").unwrap();
+    let plan = grid.bind_query(sql);
+    let is_to_node = |exchange: &&Exchange| matches!(exchange.kind, ExchangeKind::ToNode { .. });
+    let root = grid.plan_query(&plan, PlannerOptions::default()).unwrap().plan.root;
+    let fingerprint = list_exchanges(&root).into_iter().find(is_to_node).unwrap().limit.fingerprint;
+    let size = ObservedSize {
+        row_count: 1_000_000,
+        byte_count: 3_000_000,
+        sender_count: 640,
+        ..ObservedSize::default()
+    };
+    grid.observed_sizes.insert(fingerprint, size);
+    let root = grid.plan_query(&plan, PlannerOptions::default()).unwrap().plan.root;
+    for exchange in list_exchanges(&root) {
+        let is_global =
+            matches!(exchange.kind, ExchangeKind::Shuffle { .. } | ExchangeKind::Reduce { .. });
+        assert!(!is_global || exchange.limit.expected_bytes < 100_000, "{root}");
+    }
 }
