@@ -41,6 +41,7 @@ A bulk load is sorted in the release too, so it shows the summaries by themselve
 - Packing values of 33 to 56 bits saved as much on these readings as the summaries take: 972 MB against 971. A table without such a column grows by up to a tenth.
 - The first version answered no average: the binder writes `count(x)` as a filtered count of rows. Tests that only compare answers did not notice, so one now damages the rows.
 - The planner puts a semijoin below an aggregate, which hid the scan. The join is now applied to the rollup's groups.
+- At full size, rollups by meter mostly also filter on a quality flag, which no rollup had together with the meter. One now does, over the whole segment.
 - Days are those of UTC. Local days of a `TIMESTAMPTZ` column, by key, are scanned.
 
 ## Replica warming is removed

@@ -174,7 +174,7 @@ async fn sorted_segments_keep_every_answer_through_changes_failover_and_repair()
     let largest = parts.iter().max_by_key(|part| part.row_count()).unwrap();
     assert!(!largest.has_ascending_row_ids() && largest.deleted.is_none(), "{largest:?}");
     let PartRows::Segment(segment) = &largest.rows else { panic!("expected a segment") };
-    assert!(segment.has_ordered_blocks(2) && segment.get_summary().unwrap().rollups.len() == 3);
+    assert!(segment.has_ordered_blocks(2) && segment.get_summary().unwrap().rollups.len() == 4);
     drop(node);
     compare_tables(&cluster, HOME, 150).await;
 

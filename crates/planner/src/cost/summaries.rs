@@ -8,7 +8,8 @@ use std::sync::Arc;
 use cutwise_algebra::{Aggregate, AggregateFunction, Plan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr, Function};
 use cutwise_segment::{
-    MAX_CATEGORY_COUNT, MIN_ROWS_PER_KEY, MIN_SUMMARIZED_ROW_COUNT, SEGMENT_ROW_COUNT,
+    MAX_CATEGORY_COUNT, MIN_ROWS_PER_COMBINED_GROUP, MIN_ROWS_PER_KEY, MIN_SUMMARIZED_ROW_COUNT,
+    SEGMENT_ROW_COUNT,
 };
 use cutwise_types::{DataType, TableId, TableSchema};
 
@@ -73,6 +74,12 @@ pub fn estimate_summary_share(
         _ if !arguments.iter().all(is_stored_statistic) => return None,
         _ if key_counts.iter().product::<f64>() <= MAX_CATEGORY_COUNT as f64 => CATEGORY_TIME_SHARE,
         [key_count] if key_count * MIN_ROWS_PER_KEY as f64 <= segment_row_count => KEY_TIME_SHARE,
+        _ if key_counts.iter().filter(|&&count| count > MAX_CATEGORY_COUNT as f64).count() == 1
+            && key_counts.iter().product::<f64>() * MIN_ROWS_PER_COMBINED_GROUP as f64
+                <= segment_row_count =>
+        {
+            KEY_TIME_SHARE
+        }
         _ => return None,
     };
     // The newest rows have no summary, and a time bound cuts a day of a rollup with keys.

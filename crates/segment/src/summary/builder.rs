@@ -23,6 +23,9 @@ const MIN_ROWS_PER_DAILY_GROUP: usize = 8;
 pub const MIN_ROWS_PER_KEY: usize = 24;
 /// Columns with few values share one rollup, of at most this many combinations.
 pub const MAX_CATEGORY_COUNT: usize = 256;
+/// The first other key also gets a rollup with the categories, over the whole segment, if that leaves
+/// this many rows a group.
+pub const MIN_ROWS_PER_COMBINED_GROUP: usize = 64;
 /// This many other columns get a rollup each.
 const MAX_LARGE_KEY_COUNT: usize = 2;
 /// The rollups take at most the size of the segment divided by this, or `MIN_BUDGET_BYTES`.
@@ -33,6 +36,8 @@ struct RollupBuilder {
     grouping: Grouping,
     keys: Vec<(usize, Column)>,
     statistics: Vec<StatisticColumns>,
+    /// It takes at most the remaining budget divided by this.
+    budget_divisor: usize,
 }
 
 impl Summary {
@@ -55,14 +60,26 @@ impl Summary {
         let times = Times { values, nulls: time_values.nulls.as_deref() };
         let is_date = schema.columns[time_column].data_type == DataType::Date;
         let widths: &[i64] = if is_date { &[1] } else { &TIMESTAMP_WIDTHS };
-        let mut rollups = Vec::new();
-        for keys in choose_keys(segment, schema, read_column)? {
+        let (categories, large_keys) = choose_keys(segment, schema, read_column)?;
+        let create_rollup = |widths: &[i64], keys: Vec<&KeyCodes>| {
+            choose_runs(&times, widths, &keys).map(|runs| RollupBuilder::new(&times, runs, &keys))
+        };
+        // The most useful come first, because they share the budget in this order.
+        let mut rollups = Vec::from_iter(create_rollup(widths, Vec::new()));
+        let day_width = &widths[widths.len() - 1..];
+        if !categories.is_empty() {
+            rollups.extend(create_rollup(day_width, categories.iter().collect()));
+            let combined = large_keys
+                .first()
+                .and_then(|key| create_rollup(&[], [key].into_iter().chain(&categories).collect()));
+            let max_group_count = segment.row_count() / MIN_ROWS_PER_COMBINED_GROUP;
+            let combined =
+                combined.filter(|rollup| rollup.grouping.sample_rows.len() <= max_group_count);
+            rollups.extend(combined.map(|rollup| RollupBuilder { budget_divisor: 2, ..rollup }));
+        }
+        for key in &large_keys {
             check_progress()?;
-            let keys = Vec::from_iter(&keys);
-            rollups.extend(
-                choose_runs(&times, widths, &keys)
-                    .map(|runs| RollupBuilder::new(&times, runs, &keys)),
-            );
+            rollups.extend(create_rollup(day_width, vec![key]));
         }
         for (index, column) in schema.columns.iter().enumerate().take(segment.column_count()) {
             let has_nulls = segment.get_zone(index).is_some_and(|zone| zone.null_count > 0);
@@ -91,12 +108,12 @@ fn is_packed(segment: &Segment, index: usize) -> bool {
     segment.get_layout(index).is_some_and(|layout| !matches!(layout.format, ColumnFormat::Batches))
 }
 
-/// Returns the keys of each rollup, the most useful first: none, the categories, and single columns.
+/// Returns the categories, and the other keys with the most useful first.
 fn choose_keys(
     segment: &Segment,
     schema: &TableSchema,
     read_column: impl Fn(usize) -> Result<Column>,
-) -> Result<Vec<Vec<KeyCodes>>> {
+) -> Result<(Vec<KeyCodes>, Vec<KeyCodes>)> {
     let max_count = segment.row_count() / MIN_ROWS_PER_KEY;
     let estimate_count =
         |index| segment.get_sketch(index).map_or(0, |sketch| sketch.estimate_count() as usize);
@@ -128,19 +145,17 @@ fn choose_keys(
     }
     // Identifiers usually precede measures.
     other_columns.sort_by_key(|index| (!is_declared(index), *index));
-    let mut keys = vec![Vec::new()];
-    keys.extend((!categories.is_empty()).then_some(categories));
+    let mut large_keys = Vec::new();
     for index in other_columns.into_iter().take(MAX_LARGE_KEY_COUNT) {
-        keys.extend(KeyCodes::new(index, read_column(index)?, max_count).map(|key| vec![key]));
+        large_keys.extend(KeyCodes::new(index, read_column(index)?, max_count));
     }
-    Ok(keys)
+    Ok((categories, large_keys))
 }
 
-/// Returns the rows of each period. Keys are grouped by day if that covers most rows.
+/// Returns the rows of each period. They have the first of `widths` that covers most rows, or none.
 fn choose_runs(times: &Times<'_>, widths: &[i64], keys: &[&KeyCodes]) -> Option<Vec<Range<usize>>> {
     let (row_count, code_count) =
         (times.values.len(), keys.iter().map(|key| key.code_count).product::<usize>());
-    let widths = if keys.is_empty() { widths } else { &widths[widths.len() - 1..] };
     widths.iter().copied().map(Some).chain([None]).find_map(|width| {
         let mut runs = times.cut_runs(width, (row_count / MIN_ROWS_PER_PERIOD).max(32))?;
         runs.retain(|run| keys.is_empty() || run.len() >= MIN_ROWS_PER_DAILY_GROUP * code_count);
@@ -154,7 +169,7 @@ impl RollupBuilder {
         let take_key = |key: &&KeyCodes| (key.column_index, key.values.take(&grouping.sample_rows));
         let counts = ColumnData::Integer(grouping.row_counts.clone()).into();
         let statistics = vec![(Statistic::RowCount, vec![(counts, None)])];
-        Self { keys: keys.iter().map(take_key).collect(), grouping, statistics }
+        Self { keys: keys.iter().map(take_key).collect(), grouping, statistics, budget_divisor: 1 }
     }
 
     /// Stores the statistics that fit `budget_bytes`, and subtracts their size. Returns `None` if not
@@ -176,7 +191,10 @@ impl RollupBuilder {
         self.keys.iter().for_each(|(_, values)| encoder.add_column(values));
         let mut statistics = Vec::new();
         for (statistic, columns) in self.statistics {
-            if !encoder.add_columns_within(columns.iter().map(|column| &column.0), *budget_bytes) {
+            if !encoder.add_columns_within(
+                columns.iter().map(|column| &column.0),
+                *budget_bytes / self.budget_divisor,
+            ) {
                 match get_priority(statistic) {
                     0 => return None,
                     _ => continue,

@@ -16,7 +16,7 @@ use cutwise_disk::FileReader;
 use cutwise_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-pub use self::builder::{MAX_CATEGORY_COUNT, MIN_ROWS_PER_KEY};
+pub use self::builder::{MAX_CATEGORY_COUNT, MIN_ROWS_PER_COMBINED_GROUP, MIN_ROWS_PER_KEY};
 use crate::file_slice::FileSlice;
 use crate::{Segment, SegmentId};
 
