@@ -36,8 +36,8 @@ A bulk load is sorted in the release too, so it shows the summaries by themselve
 
 ## Wrong guesses and costs
 
-- A summary by key and day has a fiftieth of the rows, not a hundredth, because segments do not end at midnight. It reaches its budget of a tenth of the
-  segment before the sums of squares of doubles fit, so `float_deviation` still reads rows. Cutting bulk loads at days would halve the groups.
+- A summary by key and day has a fiftieth of the rows, not a hundredth, because segments do not end at midnight. On the aged table, it seems to reach its budget of a tenth of the
+  segment before the sums of squares of doubles fit, because `float_deviation` takes 0.54 s there and 0.16 s after a bulk load. Cutting bulk loads at days would halve the groups.
 - Packing values of 33 to 56 bits saved as much on these readings as the summaries take: 972 MB against 971. A table without such a column grows by up to a tenth.
 - The first version answered no average: the binder writes `count(x)` as a filtered count of rows. Tests that only compare answers did not notice, so one now damages the rows.
 - The planner puts a semijoin below an aggregate, which hid the scan. The join is now applied to the rollup's groups.
