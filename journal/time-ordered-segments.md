@@ -36,3 +36,9 @@ level of merges, the rewrites after deletions, and other changes of the same per
 
 Aged segments used to stop at 500,000 rows, because four inputs exceeded the limit of 16 MiB. That would have doubled the groups of their summaries, so two inputs
 now suffice for a full segment.
+
+## Read-ahead
+
+With a device's read-ahead of 8 MiB, a query on a cold page cache read the other columns too. Mapped files now turn it off, and request windows of 512 KiB.
+In single runs, `meter_history` read 294 MB instead of 478, and `numeric_ratio` 332 instead of 863. Their wall times were 1.79 s instead of 1.23, and 1.81 instead of 1.98.
+So it saves page cache, but no time on this disk, probably because a scan waits for each window. Requesting the next one early was not tried.
