@@ -104,6 +104,10 @@ Two costs appeared only at this size:
   1,024 row ids, which replaces the hashes of its last rows.
 - Under 100 updates a second, queries grew from 0.05 s to 0.25 s in 150 s, because each identified every changed section. With additive digests and a
   descent from the roots, the fixed cost after 40,000 updates fell from about 75 to about 40 ms. Most of the rest is in the sets of row ids.
+  The median of 74 queries in those 150 s fell from 0.13 to 0.07 s. The slowest took 0.37 s before and 0.41 s after.
 
 A view that changed one factor took 8.3 s, for a scan of the arrays. Flat arrays bring such a scan from 17 s to 2.0 s, and looking the factor up in the
 sections brings the query to 0.05 s. A cache of each segment's changed rows was not built, because it would not help a first run.
+
+On 640 machines, four of five first runs took 0.34 to 0.40 s, and the very first 0.97 s. It sends every residual to its parent, with 48 kB on the
+busiest link, and no node used over 0.06 s of CPU. Exchanging the residuals in the background after a load would remove that, and is not built.

@@ -43,4 +43,11 @@ shared a machine with a load average of about 100, and each figure is one first 
 | 2, 18 | 1.55 | 1.03 | 1.90 | 31 kB |
 | 2, 22 | 38 | 16 | 33 | 51 kB |
 
-These runs precede the choice of the direction.
+Those runs precede the choice of the direction. The next ones, at a load average of up to 180, compare it with `c8142634`. The load slows numpy's sweeps too.
+
+| States, width | A sweep in numpy, s | `c8142634`, one node | 40 nodes | `ec1e0d0e`, one node | 40 nodes |
+| --- | --: | --: | --: | --: | --: |
+| 4, 8 | 0.10 | 2.7 | refused | 0.68 | 1.16 |
+| 3, 10 | 0.09 | 2.0 | 2.4 | 0.87 | 0.96 |
+| 2, 18 | 3.4 | 5.9 | 6.3 | 1.97 | 2.25 |
+| 2, 22 | 47 | not run | not run | 30 | 22 |
