@@ -9,11 +9,11 @@ use cutwise_algebra::{
 };
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field};
-use cutwise_holders::{HolderLookup, HolderMap, compute_codes};
+use cutwise_holders::{HolderLookup, HolderMap, NULL_CODE, compute_codes};
 use cutwise_job::JobResult;
 use cutwise_metadata::IndexDefinition;
 use cutwise_operators::{LocalContext, Relation, stream_local};
-use cutwise_types::{Batch, Result};
+use cutwise_types::{Batch, ColumnData, Result};
 
 use super::evaluate_keys;
 use crate::interpreter::Interpreter;
@@ -46,7 +46,18 @@ impl Interpreter<'_> {
             _ => Combine::Concatenate,
         };
         let split_rows = move |context: &LocalContext| {
-            let shared_rows = select_shared_rows(&pipeline, &keys, holders, context)?;
+            let candidates = select_listed_keys(&pipeline, &keys, &holders, stage.to_key_set_id());
+            let shared_rows = select_shared_rows(
+                candidates.as_ref().unwrap_or(&pipeline),
+                &keys,
+                holders,
+                context,
+            )?;
+            let is_merged = |key_count| matches!(&pipeline.plan, Plan::Aggregate(aggregate) if !aggregate.is_optional && aggregate.group_by.len() == key_count);
+            let combine = match combine {
+                Combine::Merge { key_count, .. } if is_merged(key_count) => Combine::Concatenate,
+                combine => combine,
+            };
             let mut private_rows =
                 exclude_keys(pipeline, &keys, &shared_rows, stage.to_key_set_id())?;
             if let Combine::Merge { key_count, functions } = combine {
@@ -60,6 +71,37 @@ impl Interpreter<'_> {
         };
         Ok(self.compute_rows(usize::MAX, split_rows).await?)
     }
+}
+
+/// Returns `pipeline` with only the keys of `holders`, if those are integers, which are their own codes.
+/// The join's key filter reaches the scan, so an aggregate computes only the groups of those keys.
+fn select_listed_keys(
+    pipeline: &Pipeline,
+    keys: &[Expr],
+    holders: &HolderMap,
+    id: RelationId,
+) -> Option<Pipeline> {
+    let [key] = keys else { return None };
+    if !key.get_type().is_integer() || holders.get(NULL_CODE).is_some() {
+        return None;
+    }
+    let Pipeline { plan, mut relations } = pipeline.clone();
+    let field = ColumnAllocator::start_above(&plan).allocate_field(key.get_type().clone());
+    // The integer that equals `NULL_CODE` has the next code.
+    let codes = Vec::from_iter(holders.iter().map(|(code, _)| code).chain([NULL_CODE]));
+    let batch = Batch {
+        row_count: codes.len(),
+        columns: vec![Arc::new(ColumnData::Integer(codes).into())],
+    };
+    relations.insert(id, Relation::new(vec![field.clone()], batch));
+    let join_key = JoinKey { left: key.clone(), right: field.to_expr(), nulls_equal: false };
+    let plan = plan.join(
+        JoinKind::Semi,
+        Plan::Reference { id, fields: vec![field] },
+        vec![join_key],
+        None,
+    );
+    Some(Pipeline { plan, relations })
 }
 
 fn select_shared_rows(
