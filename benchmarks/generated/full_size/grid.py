@@ -9,13 +9,13 @@ import json
 from dataclasses import asdict, dataclass
 from datetime import datetime, timedelta
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from mesh import Integers, Mesh
 from numpy.typing import NDArray
 
-Hashes = NDArray[np.uint64]
+Hashes: TypeAlias = NDArray[np.uint64]
 
 DEFINITION_FILE = "full_size.json"
 # The background writes have later times.
