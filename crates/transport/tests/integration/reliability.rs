@@ -93,6 +93,7 @@ async fn a_retried_query_does_not_overtake_a_younger_one_again() {
 async fn send_under_faults(
     seed: u64,
     endpoints: &[u16],
+    is_reliable: bool,
     mut inject_fault: impl FnMut(&mut TestMesh, &mut ChaCha8Rng),
 ) -> [BTreeSet<u64>; 2] {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -108,9 +109,15 @@ async fn send_under_faults(
         }
         let [source, destination] =
             [(); 2].map(|()| endpoints[random.random_range(0..endpoints.len())]);
-        let class = Class::Reliable { flow, is_control: flow < 20 };
+        let class = if is_reliable {
+            Class::Reliable { flow, is_control: flow < 20 }
+        } else {
+            Class::Query { flow }
+        };
         let payload = create_payload(100 * flow as usize);
-        mesh[source.into()].send_multipath(NodeId(destination), SERVICE, class, payload).unwrap();
+        let result =
+            mesh[source.into()].send_multipath(NodeId(destination), SERVICE, class, payload);
+        assert!(result.is_ok() || !is_reliable, "seed {seed}: {result:?}");
         sleep(Duration::from_millis(random.random_range(0..100))).await;
     }
     sleep(10 * SECOND).await;
@@ -119,7 +126,8 @@ async fn send_under_faults(
     for mut messages in subscriptions {
         while let Some(Some(message)) = tokio::task::unconstrained(messages.recv()).now_or_never() {
             assert_eq!(message.payload, create_payload(message.payload.len()), "seed {seed}");
-            delivered_flows.insert(message.payload.len() as u64 / 100);
+            let is_first_copy = delivered_flows.insert(message.payload.len() as u64 / 100);
+            assert!(is_first_copy || is_reliable, "seed {seed}");
         }
     }
     let lost_flows = events.iter_mut().flat_map(drain_events).filter_map(|event| match event {
@@ -148,7 +156,7 @@ async fn no_link_fault_loses_a_message() {
             }
         };
         let [delivered_flows, _] =
-            send_under_faults(seed, &Vec::from_iter(0..16), inject_fault).await;
+            send_under_faults(seed, &Vec::from_iter(0..16), true, inject_fault).await;
         assert_eq!(delivered_flows.len() as u64, FLOW_COUNT, "seed {seed}");
     }
 }
@@ -175,11 +183,31 @@ async fn every_message_that_a_crash_or_a_partition_loses_is_reported() {
                 _ => {}
             }
         };
-        let [delivered_flows, lost_flows] = send_under_faults(seed, &endpoints, inject_fault).await;
+        let [delivered_flows, lost_flows] =
+            send_under_faults(seed, &endpoints, true, inject_fault).await;
         for flow in (1..=FLOW_COUNT).filter(|flow| !delivered_flows.contains(flow)) {
             assert!(lost_flows.contains(&flow), "seed {seed}, flow {flow}");
             lost_count += 1;
         }
     }
     assert!(lost_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_of_another_class_arrives_at_most_once() {
+    for seed in 0..20 {
+        let inject_fault = |mesh: &mut TestMesh, random: &mut ChaCha8Rng| {
+            let link = mesh.topology.get_links()[random.random_range(0..24)];
+            match random.random_range(0..40) {
+                0 => mesh.network.reset_link(link.source, link.target),
+                1 => mesh.network.set_blocked(link.source, link.target, true),
+                2 => mesh.network.isolate_node(link.target),
+                3 => mesh.network.heal_all(),
+                _ => {}
+            }
+        };
+        let [delivered_flows, _] =
+            send_under_faults(seed, &Vec::from_iter(0..16), false, inject_fault).await;
+        assert!(!delivered_flows.is_empty(), "seed {seed}");
+    }
 }
