@@ -62,3 +62,15 @@ Neither was measured by itself on real links, because a link fault no longer cau
 ## What remains
 
 A lost node still restarts the job, and the exchanges still have three kinds of flow control.
+
+## Cost on a calm mesh
+
+`benchmarks/reference.sh 64 50000 --scenario shapes,peak --duration 20`, release `c8142634` and commit `8a0c241f` alternately on an idle machine. The later commit also has traces, role leases, sorted segments and summaries.
+
+| | Before | After |
+| --- | --- | --- |
+| First runs: p50, slowest | 0.156 to 0.157 s, 0.36 to 0.37 s | 0.157 to 0.158 s, 0.37 to 0.38 s |
+| Peak: p50, p99 | 0.158 to 0.160 s, 0.28 to 0.29 s | 0.158 to 0.159 s, 0.28 s |
+| Bytes on the busiest link in the first runs | 58,675, 58,586, 57,711 | 59,471, 60,159, 57,391 |
+| CPU seconds of all nodes after their start | 35.5, 35.2, 39.1 | 38.5, 39.0, 38.6 |
+| Memory of all nodes at the end | 566 to 571 MiB | 658 to 661 MiB |
