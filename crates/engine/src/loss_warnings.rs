@@ -1,23 +1,37 @@
 //! Warns of fragments that may lack acknowledged writes since a forced recovery.
 
+use std::convert::Infallible;
+use std::future::pending;
+
 use cutwise_algebra::Plan;
 use cutwise_catalog::{CatalogChange, RecoveryChange};
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 
 use crate::catalog_barrier::run_catalog_barrier;
 use crate::lost_nodes::find_nodes;
-use crate::{Session, StatementResult};
+use crate::{Node, Session, StatementResult};
 
 pub(crate) fn list_scanned_homes(plan: &Plan) -> NodeSet {
     plan.list_scans().iter().fold(NodeSet::new(), |homes, scan| homes.union(&scan.homes))
 }
 
+/// Collects the incomplete homes of the current and each later catalog, until it is dropped.
+/// A loss may be both recorded and resolved while one query runs.
+pub(crate) async fn track_incomplete_homes(node: &Node, homes: &mut NodeSet) -> Infallible {
+    let mut snapshots = node.catalog.watch_snapshot();
+    loop {
+        *homes = homes.union(&snapshots.borrow_and_update().list_incomplete_homes());
+        if snapshots.changed().await.is_err() {
+            return pending().await;
+        }
+    }
+}
+
 impl Session {
-    /// A statement calls this before and after it reads the fragments of `homes`, because a loss
-    /// may be recorded or resolved meanwhile.
-    pub(crate) fn add_loss_warning(&mut self, homes: &NodeSet) {
+    /// Warns of those `homes` that are incomplete now or among `tracked_homes`.
+    pub(crate) fn add_loss_warning(&mut self, homes: &NodeSet, tracked_homes: &NodeSet) {
         let catalog = self.node.catalog.get_snapshot();
-        let homes = catalog.list_incomplete_homes().intersection(homes);
+        let homes = catalog.list_incomplete_homes().union(tracked_homes).intersection(homes);
         if homes.is_empty() {
             return;
         }

@@ -18,7 +18,7 @@ use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId, Va
 use parking_lot::Mutex;
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::loss_warnings::list_scanned_homes;
+use crate::loss_warnings::{list_scanned_homes, track_incomplete_homes};
 use crate::settings::{
     CONTENT_CACHE, FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT,
 };
@@ -118,7 +118,8 @@ impl Session {
         self.wait_for_table_locks(&tables).await?;
         let _permit = reserve_query_slot(&self.node)?;
         let homes = list_scanned_homes(&plan);
-        self.add_loss_warning(&homes);
+        let mut incomplete_homes = NodeSet::new();
+        self.add_loss_warning(&homes, &incomplete_homes);
         let mut request = self.build_request(plan).await?;
         request.options.summarizes_rows = records_reads;
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
@@ -128,13 +129,14 @@ impl Session {
             biased;
             output = self.node.run_locked_query(&mut self.transaction.retry_locks, query) => output,
             error = outage => return Err(error),
+            never = track_incomplete_homes(&self.node, &mut incomplete_homes) => match never {},
         };
         let output = output.inspect_err(|error| {
             let current = self.node.catalog.get_snapshot();
             self.is_binding_outdated |= error.state == SqlState::SERIALIZATION_FAILURE
                 && !is_binding_valid(&bound, &current, &tables, &view_names);
         })?;
-        self.add_loss_warning(&homes);
+        self.add_loss_warning(&homes, &incomplete_homes);
         self.notices.extend(output.notices);
         for (table, homes) in scans.into_iter().filter(|_| records_reads) {
             for home in homes.iter() {
@@ -249,7 +251,7 @@ impl Session {
                 .snapshots;
         }
         if !snapshots.is_empty() {
-            self.add_loss_warning(&NodeSet::single(self.node.get_id()));
+            self.add_loss_warning(&NodeSet::single(self.node.get_id()), &NodeSet::new());
         }
         // Otherwise the overlay of the transaction's writes would run this check on the links' thread.
         for (table, snapshot) in &snapshots {

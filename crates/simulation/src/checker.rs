@@ -117,7 +117,8 @@ fn check_snapshot(
             }
             _ => continue,
         };
-        return Err(format!("{violation} {number}: {write:?}"));
+        let warned_homes = &query.warned_homes;
+        return Err(format!("{violation} {number}: {write:?}; it warns of {warned_homes:?}"));
     }
     Ok(())
 }

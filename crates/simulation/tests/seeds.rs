@@ -25,6 +25,11 @@ fn promises_hold_under_faults() {
 }
 
 #[test]
+fn query_warns_of_a_loss_that_is_recorded_and_resolved_while_it_runs() {
+    check_simulation("--first-seed=880005587");
+}
+
+#[test]
 fn promises_hold_in_further_outages() {
     check_simulation("--schedule=outage --first-seed=750 --seed-count=48");
 }
