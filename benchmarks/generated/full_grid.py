@@ -73,6 +73,11 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--variable-names", choices=["structured", "uuid"], help="of the failure model")
     add(
+        "--model-kind",
+        choices=["prior", "monitored"],
+        help="a monitored model has sensor likelihoods on every node, and its factors are updated",
+    )
+    add(
         "--variant-factor",
         type=float,
         help="scales the number of literal sets of each shape",

@@ -50,9 +50,16 @@ class Measurement:
 def submit_query(
     connection: psycopg.Connection, query: Record, scheduled_time: float
 ) -> tuple[psycopg.Cursor | psycopg.Error, float]:
-    """Returns the result, and the seconds from `scheduled_time` until its last row arrived."""
+    """Returns the result, and the seconds from `scheduled_time` until its last row arrived.
+
+    The query's update is submitted first, and is not timed.
+    """
     time.sleep(max(0, scheduled_time - time.monotonic()))
     try:
+        if "update" in query:
+            start_time = time.monotonic()
+            connection.execute(query["update"])
+            scheduled_time += time.monotonic() - start_time
         return connection.execute(query["sql"]), time.monotonic() - scheduled_time
     except psycopg.Error as error:
         return error, time.monotonic() - scheduled_time

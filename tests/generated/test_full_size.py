@@ -25,7 +25,7 @@ from full_size.partials import (
 )
 from full_size.queries import list_variants
 from full_size.schedules import schedule_queries, shift_timestamps
-from full_size.writes import TABLE_WEIGHTS, draw_write
+from full_size.writes import TABLE_WEIGHTS, draw_factor_update, draw_write
 from mesh import Mesh
 
 OPTIONS = GridOptions(
@@ -36,6 +36,7 @@ OPTIONS = GridOptions(
     model_row_count=96,
     week_count=2,
     variable_names="uuid",
+    model_kind="monitored",
     variant_factor=0.1,
 )
 MACHINE_COUNT = 2
@@ -153,6 +154,11 @@ def eliminate_all_variables(factors, target, evidence):
 
 
 def test_marginals_equal_elimination_of_the_whole_model(bundle, queries, database):
+    grid, random = load_grid(bundle), Random(1)
+    updates = [query["update"] for query in queries if "update" in query]
+    updates += [draw_factor_update(grid, random, node)["sql"] for node in range(3)]
+    for update in updates:
+        assert database.execute(update).fetchone()[0] in (4, 16)
     entries = defaultdict(dict)
     for _, names, states, weight, _ in database.execute(
         "FROM failure_model"
@@ -163,8 +169,8 @@ def test_marginals_equal_elimination_of_the_whole_model(bundle, queries, databas
         for query in queries
         if query["class"] == "marginal" and query["id"].endswith(".0")
     ]
-    variants = {variant.id: variant for variant in list_variants(load_grid(bundle))}
-    assert len(selected) == 5
+    variants = {variant.id: variant for variant in list_variants(grid)}
+    assert len(selected) == 6
     for query in selected:
         _, _, argument = query["sql"].partition("], ")
         text = (

@@ -173,6 +173,8 @@ def write_queries(bundle: Path, machine_urls: list[str]) -> None:
             "ordered": variant.is_ordered(),
             "required_nodes": None if len(nodes) == len(grid.names) else nodes,
         }
+        if "update" in variant.definition:
+            query["update"] = variant.definition["update"]
         lines.append(
             json.dumps(
                 query | compute_limits(grid, mesh, variant, nodes, cut_bytes) | expected

@@ -42,6 +42,7 @@ class GridOptions:
     model_row_count: int = 2_000_000
     week_count: int = 52
     variable_names: str = "structured"
+    model_kind: str = "prior"
     links: str = "calm"
     inserted_hours: int = 0
     insertion_row_count: int = 30

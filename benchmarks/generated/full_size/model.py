@@ -4,6 +4,9 @@ Weather drives each region's storm. A substation's supply depends on the storm a
 the node that feeds it. Lines of poles depend on the supply, and every hundredth pole on the storm too.
 Weights are multiples of 2 ** -20, and each conditional distribution sums to exactly 1, so a marginal
 depends only on the ancestors of its variable and its evidence.
+
+A monitored model also has the likelihoods of some sensors on every node. They are not normalized, so
+every marginal depends on every node. Its inspections are leaves that one query each updates and observes.
 """
 
 import functools
@@ -25,8 +28,10 @@ DENOMINATOR = 1 << 20
 POLES_PER_LINE = 250
 POLES_PER_EXPOSED_POLE = 100
 INCIDENT_COUNT, OBSERVATIONS_PER_INCIDENT = 200, 5
-KINDS = ("weather", "storm", "supply", "pole")
-WEATHER, STORM, SUPPLY, POLE = range(len(KINDS))
+SENSORS_PER_NODE, MAX_SENSOR_DEPTH = 2, 8
+INSPECTION_COUNT = 30
+KINDS = ("weather", "storm", "supply", "pole", "inspection")
+WEATHER, STORM, SUPPLY, POLE, INSPECTION = range(len(KINDS))
 # Sorted variables, and an array of Python integers with one axis for each.
 Factor = tuple[list[int], NDArray[Any]]
 
@@ -34,6 +39,10 @@ Factor = tuple[list[int], NDArray[Any]]
 def encode_variable(kind: int, site: int, number: Any = 0) -> Any:
     """`site` is a region for a storm, and otherwise a node. `number` may be an array."""
     return kind << 48 | site << 32 | number
+
+
+def get_site(variable: Any) -> Any:
+    return variable >> 32 & 0xFFFF
 
 
 def format_variables(grid: Grid, variables: Integers) -> pa.Array:
@@ -45,7 +54,7 @@ def format_variables(grid: Grid, variables: Integers) -> pa.Array:
         return format_hexadecimal("xxxxxxxx-xxxx-4xxx-8xxx-xxxxxxxxxxxx", words)
     sites, numbers = (
         pa.array(values).cast(pa.string())
-        for values in (variables >> 32 & 0xFFFF, variables & 0xFFFFFFFF)
+        for values in (get_site(variables), variables & 0xFFFFFFFF)
     )
     return pc.binary_join_element_wise(
         pa.array(KINDS).take(variables >> 48), sites, numbers, "_"
@@ -56,10 +65,41 @@ def get_pole_count(grid: Grid) -> int:
     return max(1, grid.options.model_row_count // STATE_COUNT**2)
 
 
+def is_monitored(grid: Grid) -> bool:
+    return grid.options.model_kind == "monitored"
+
+
+@functools.cache
+def list_sensor_poles(grid: Grid, node: int) -> list[int]:
+    """The likelihood of the pole at index i has the factor_id -1 - i."""
+    random, pole_count = grid.create_random(13, node), get_pole_count(grid)
+    starts = random.choice(range(0, pole_count, POLES_PER_LINE), SENSORS_PER_NODE)
+    numbers = starts + random.integers(MAX_SENSOR_DEPTH, size=SENSORS_PER_NODE)
+    poles = encode_variable(POLE, node, np.minimum(numbers, pole_count - 1))
+    return sorted(set(poles.tolist())) * is_monitored(grid)
+
+
+def draw_likelihoods(grid: Grid, pole: int) -> Integers:
+    """Returns numerators by state. They are within a factor of two, so no node's sensors decide a storm."""
+    hashes = mix_bits(
+        mix_bits(np.array([pole]), grid.options.seed + 1)
+        + np.arange(STATE_COUNT, dtype=np.uint64)
+    )
+    return DENOMINATOR // 2 + extract_bits(hashes, 0, 19)
+
+
+def get_inspection(grid: Grid, number: int) -> int:
+    """Its factor_id is -1 - SENSORS_PER_NODE - `number`."""
+    node = int(grid.create_random(14, number).integers(len(grid.names)))
+    return int(encode_variable(INSPECTION, node, number))
+
+
 def list_parents(grid: Grid, variable: int) -> list[int]:
-    kind, site, number = variable >> 48, variable >> 32 & 0xFFFF, variable & 0xFFFFFFFF
+    kind, site, number = variable >> 48, get_site(variable), variable & 0xFFFFFFFF
     if kind <= STORM:
         return [encode_variable(WEATHER, 0)] * kind
+    if kind == INSPECTION:
+        return draw_poles(grid, grid.create_random(15, number), [site])
     storm = encode_variable(STORM, int(grid.regions[site]))
     if kind == SUPPLY:
         supplier = grid.suppliers[site]
@@ -126,6 +166,54 @@ def generate_model(grid: Grid, node: int) -> Iterator[pa.Table]:
             group_scopes = np.array(list(group))
             yield build_factor_rows(grid, group_scopes, factor_id)
             factor_id += len(group_scopes)
+    if is_monitored(grid):
+        yield from generate_monitoring_factors(grid, node)
+
+
+def generate_monitoring_factors(grid: Grid, node: int) -> Iterator[pa.Table]:
+    """An inspection is stored as uniform. The oracle has the distribution that its query sets."""
+
+    def build_factor(
+        scope: list[int], factor_id: int, weights: NDArray[Any]
+    ) -> pa.Table:
+        rows = build_factor_rows(grid, np.array([scope]), factor_id)
+        return rows.drop_columns("weight").append_column("weight", [weights])
+
+    for index, pole in enumerate(list_sensor_poles(grid, node)):
+        yield build_factor(
+            [pole], -1 - index, draw_likelihoods(grid, pole) / DENOMINATOR
+        )
+    for number in range(INSPECTION_COUNT):
+        if get_site(variable := get_inspection(grid, number)) == node:
+            yield build_factor(
+                [*list_parents(grid, variable), variable],
+                -1 - SENSORS_PER_NODE - number,
+                np.full(STATE_COUNT**2, 1 / STATE_COUNT),
+            )
+
+
+def format_update(
+    grid: Grid, scope: list[int], factor_id: int, numerators: Integers
+) -> str:
+    """Sets the weights of a factor of the last variable's node. `numerators` are in the order of its rows."""
+    index = " + ".join(
+        f"{STATE_COUNT**power} * states[{len(scope) - power}]"
+        for power in range(len(scope))
+    )
+    return (
+        f"UPDATE failure_model SET weight = (ARRAY{numerators.ravel().tolist()})[1 + {index}]::DOUBLE PRECISION / {DENOMINATOR} "
+        f"WHERE cutwise_node = '{grid.names[get_site(scope[-1])]}' AND factor_id = {factor_id}"
+    )
+
+
+def format_inspection_update(grid: Grid, number: int) -> str:
+    variable = get_inspection(grid, number)
+    return format_update(
+        grid,
+        [*list_parents(grid, variable), variable],
+        -1 - SENSORS_PER_NODE - number,
+        draw_numerators(grid, np.array([variable]), 1),
+    )
 
 
 def draw_poles(
@@ -172,8 +260,16 @@ def multiply_factors(factors: list[Factor]) -> Factor:
     return scope, functools.reduce(np.multiply, arrays)
 
 
+@functools.lru_cache(1 << 14)
+def build_conditional(grid: Grid, variable: int) -> Factor:
+    scope = [*list_parents(grid, variable), variable]
+    numerators = draw_numerators(grid, np.array([variable]), len(scope) - 1)
+    array = numerators.reshape([STATE_COUNT] * len(scope)).transpose(np.argsort(scope))
+    return sorted(scope), array.astype(object)
+
+
 def compute_marginal(grid: Grid, target: int, evidence: dict[int, int]) -> list[float]:
-    """Eliminates the ancestors in integers, children first, and rounds once."""
+    """Eliminates the ancestors and the sensors' ancestors in integers, children first, and rounds once."""
     factors: dict[int, list[Factor]] = {}
 
     def add_ancestors(variable: int) -> None:
@@ -184,15 +280,15 @@ def compute_marginal(grid: Grid, target: int, evidence: dict[int, int]) -> list[
             if missing := [parent for parent in parents if parent not in factors]:
                 stack.append(missing[0])
                 continue
-            scope = [*parents, stack.pop()]
-            numerators = draw_numerators(grid, np.array(scope[-1:]), len(parents))
-            array = numerators.reshape([STATE_COUNT] * len(scope)).transpose(
-                np.argsort(scope)
-            )
-            factors[scope[-1]] = [(sorted(scope), array.astype(object))]
+            child = stack.pop()
+            factors[child] = [build_conditional(grid, child)]
 
-    for variable in (target, *evidence):
+    nodes = range(len(grid.names))
+    sensor_poles = [pole for node in nodes for pole in list_sensor_poles(grid, node)]
+    for variable in (target, *evidence, *sensor_poles):
         add_ancestors(variable)
+    for pole in sensor_poles:
+        factors[pole].append(([pole], draw_likelihoods(grid, pole).astype(object)))
     for variable, state in evidence.items():
         factors[variable].append(([variable], np.eye(STATE_COUNT, dtype=object)[state]))
     ranks = {variable: rank for rank, variable in enumerate(factors)}

@@ -17,6 +17,7 @@ from full_size.grid import HISTORY_END, Grid
 from full_size.history import CAUSES
 from full_size.model import (
     INCIDENT_COUNT,
+    INSPECTION_COUNT,
     STATE_COUNT,
     STORM,
     SUPPLY,
@@ -24,7 +25,11 @@ from full_size.model import (
     draw_incident,
     draw_poles,
     encode_variable,
+    format_inspection_update,
     format_variables,
+    get_inspection,
+    get_site,
+    is_monitored,
 )
 
 CLASS_TITLES = {
@@ -47,6 +52,7 @@ MARGINAL_SHAPES = (
     "storm_from_outages",
     "supply_under_live_evidence",
     "prior_of_poles",
+    "supply_after_inspection",
 )
 CONTROL_CENTRE_PERCENT = 80
 # A query of the whole history starts within this first fraction of it.
@@ -159,7 +165,7 @@ def draw_marginal_variant(grid: Grid, shape: str, number: int) -> Variant:
     node, incident_id = int(random.choice(nodes)), int(random.integers(INCIDENT_COUNT))
     storm = encode_variable(STORM, int(grid.regions[node]))
     state = int(random.integers(STATE_COUNT))
-    evidence = draw_incident(grid, incident_id)
+    evidence, preparation = draw_incident(grid, incident_id), {}
     if shape == "failure_in_storm":
         targets = [encode_variable(SUPPLY, node), *draw_poles(grid, random, [node])]
         evidence = {storm: state}
@@ -173,6 +179,16 @@ def draw_marginal_variant(grid: Grid, shape: str, number: int) -> Variant:
         ]
     elif shape == "supply_under_live_evidence":
         targets = [encode_variable(SUPPLY, node)]
+    elif shape == "supply_after_inspection":
+        inspection = get_inspection(grid, number % INSPECTION_COUNT)
+        targets = [
+            encode_variable(SUPPLY, get_site(inspection)),
+            encode_variable(WEATHER, 0),
+        ]
+        evidence = {inspection: state}
+        preparation = {
+            "update": format_inspection_update(grid, number % INSPECTION_COUNT)
+        }
     else:
         targets, evidence = draw_poles(grid, random, random.choice(nodes, 4)), {}
     names = format_variables(grid, np.array([*targets, *evidence])).to_pylist()
@@ -190,7 +206,7 @@ def draw_marginal_variant(grid: Grid, shape: str, number: int) -> Variant:
         "targets": dict(zip(names, targets, strict=False)),
         "evidence": evidence,
         "roofline_ns": 0,
-    }
+    } | preparation
     literals = {"arguments": ", ".join(arguments)}
     client = draw_client(grid, random)
     return Variant(
@@ -206,7 +222,7 @@ def draw_variants(grid: Grid) -> Iterator[Variant]:
     for query_class in CLASS_TITLES:
         default_count = VARIANT_COUNTS[query_class]
         if query_class == "marginal":
-            for shape in MARGINAL_SHAPES:
+            for shape in MARGINAL_SHAPES[: None if is_monitored(grid) else -1]:
                 for number in range(count_variants(grid, default_count)):
                     yield draw_marginal_variant(grid, shape, number)
             continue

@@ -1,4 +1,4 @@
-"""Draws the background writes. They add join values and variables, and change no expected answer."""
+"""Draws the background writes. They add join values and variables, and scale factors. None changes an expected answer."""
 
 import functools
 import json
@@ -12,9 +12,20 @@ from reference import Record
 
 from full_size.grid import Grid
 from full_size.history import CAUSES, format_switch_names
-from full_size.model import POLE, build_factor_rows, encode_variable, get_pole_count
+from full_size.model import (
+    POLE,
+    build_factor_rows,
+    draw_likelihoods,
+    encode_variable,
+    format_update,
+    get_pole_count,
+    is_monitored,
+    list_sensor_poles,
+)
 
 TABLE_WEIGHTS = {"readings": 78, "faults": 10, "switch_states": 10, "failure_model": 2}
+# Of all writes, in a monitored model.
+FACTOR_UPDATE_FRACTION = 0.04
 ROWS_PER_STATEMENT = 30
 NEW_KEY_STATEMENT_FRACTION = 0.1
 LATE_ROW_FRACTION = 0.01
@@ -88,10 +99,23 @@ def draw_row(
     return key, time, bits % 2 == 0, bits % 7 > 0
 
 
+def draw_factor_update(grid: Grid, random: Random, node: int) -> Record:
+    """Scales a likelihood. That changes every message from `node` to the root, and no marginal."""
+    index, pole = random.choice(list(enumerate(list_sensor_poles(grid, node))))
+    numerators = draw_likelihoods(grid, pole) * random.randrange(1, 2**32)
+    return build_write(grid, node, "failure_model", []) | {
+        "shape": "factor_update",
+        "sql": format_update(grid, [pole], -1 - index, numerators),
+        "row_count": len(numerators),
+    }
+
+
 def draw_write(
     grid: Grid, random: Random, node: int, table: str | None = None
 ) -> Record:
     """Rows have the present time, which is after the history."""
+    if not table and is_monitored(grid) and random.random() < FACTOR_UPDATE_FRACTION:
+        return draw_factor_update(grid, random, node)
     table = (
         table or random.choices(list(TABLE_WEIGHTS), list(TABLE_WEIGHTS.values()))[0]
     )
