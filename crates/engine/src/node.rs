@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use cutwise_catalog::{
     Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier, check_adoption, load_identity,
 };
-use cutwise_inference::{InferenceCache, SectionStore};
+use cutwise_inference::{InferenceCache, SectionStore, initialize_modulus};
 use cutwise_operators::{NodeResources, SpillDirectory};
 use cutwise_query::{Admission, AdmissionLimits, Executor, ExecutorConfig};
 use cutwise_storage::{Disk, Store};
@@ -202,6 +202,7 @@ impl Node {
             resources: resources.clone(),
             seed: config.seed,
         };
+        initialize_modulus(derive_decoy_seed(&config.genesis));
         let inference_cache = InferenceCache::new(
             resources.memory.clone(),
             disk.clone(),

@@ -4,23 +4,19 @@
 //! preserves that order. Exactly one joint state is therefore the best, and the belief of each
 //! variable selects it without a backtracking pass (journal/most-probable-states.md).
 
-use cutwise_types::{Value, decompose_float};
+use cutwise_types::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::residue::Residue;
 use crate::weight::{BoundedWeight, Weight, WideWeight};
-
-/// The greatest prime below 2^64.
-const FINGERPRINT_MODULUS: u128 = (1 << 64) - 59;
-/// No product of mantissas has this fingerprint, because they are below the modulus.
-const UNDECIDED: u64 = 0;
 
 /// The weight of one assignment of states to some variables.
 #[derive(Clone, Default, PartialEq)]
 pub struct MaxWeight<W> {
     value: W,
-    /// The odd part of the exact value, modulo a prime. Two values whose error bounds overlap are
-    /// equal if their fingerprints are; otherwise their order needs more precision.
-    fingerprint: u64,
+    /// Two values whose error bounds overlap are equal if their residues are; otherwise their order
+    /// needs more precision, and the residue of their maximum is unknown.
+    residue: Residue,
     /// The sum over the assignment's rows and their variables of the state times a positive hash of
     /// the name. Of equal weights, the one with the least key is the best.
     tie_key: i128,
@@ -28,13 +24,15 @@ pub struct MaxWeight<W> {
 
 impl<W: BoundedWeight> Weight for MaxWeight<W> {
     fn from_wide(weight: WideWeight) -> Self {
-        Self { value: W::from_wide(weight), fingerprint: UNDECIDED, tie_key: 0 }
+        Self { value: W::from_wide(weight), residue: Residue::UNKNOWN, tie_key: 0 }
     }
 
     fn from_double(value: f64, precision: usize) -> Self {
-        let mantissa: u64 = decompose_float(value).0.unsigned_abs();
-        let fingerprint = mantissa.unbounded_shr(mantissa.trailing_zeros());
-        Self { value: W::from_double(value, precision), fingerprint, tie_key: 0 }
+        Self {
+            value: W::from_double(value, precision),
+            residue: Residue::from_double(value),
+            tie_key: 0,
+        }
     }
 
     fn is_short(&self) -> bool {
@@ -54,10 +52,9 @@ impl<W: BoundedWeight> Weight for MaxWeight<W> {
     }
 
     fn multiply(&self, other: &Self) -> Self {
-        let product = u128::from(self.fingerprint) * u128::from(other.fingerprint);
         Self {
             value: self.value.multiply(&other.value),
-            fingerprint: (product % FINGERPRINT_MODULUS) as u64,
+            residue: self.residue.multiply(other.residue),
             tie_key: self.tie_key.wrapping_add(other.tie_key),
         }
     }
@@ -67,13 +64,13 @@ impl<W: BoundedWeight> Weight for MaxWeight<W> {
             () if other.is_zero() => self,
             () if self.is_zero() || other.value.exceeds(&self.value) => other,
             () if self.value.exceeds(&other.value) => self,
-            () if self.fingerprint == other.fingerprint && self.fingerprint != UNDECIDED => {
+            () if self.residue.is_equal(other.residue) => {
                 std::cmp::min_by_key(self, other, |weight| weight.tie_key)
             }
             () => {
                 return Self {
                     value: self.value.bound_maximum(&other.value),
-                    fingerprint: UNDECIDED,
+                    residue: Residue::UNKNOWN,
                     tie_key: 0,
                 };
             }
@@ -88,14 +85,14 @@ impl<W: BoundedWeight> Weight for MaxWeight<W> {
     }
 
     fn compute_share(&self, total: &Self) -> Option<Value> {
-        match total.fingerprint {
-            UNDECIDED => Some(Value::Null),
+        match total.residue {
+            Residue::UNKNOWN => Some(Value::Null),
             _ => (self == total).then_some(Value::Float(1.0)),
         }
     }
 
     fn append_suffix(&self, bytes: &mut Vec<u8>, _: bool) {
-        bytes.extend(self.fingerprint.to_le_bytes());
+        bytes.extend(self.residue.to_bytes());
         bytes.extend(self.tie_key.to_le_bytes());
     }
 
@@ -105,10 +102,10 @@ impl<W: BoundedWeight> Weight for MaxWeight<W> {
         decode: impl FnOnce(&[u8]) -> WideWeight,
     ) -> Option<Self> {
         let (bytes, tie_key) = bytes.split_last_chunk()?;
-        let (bytes, fingerprint) = bytes.split_last_chunk()?;
+        let (bytes, residue) = bytes.split_last_chunk()?;
         Some(Self {
             value: W::from_wide(decode(bytes)),
-            fingerprint: u64::from_le_bytes(*fingerprint),
+            residue: Residue::from_bytes(*residue),
             tie_key: i128::from_le_bytes(*tie_key),
         })
     }

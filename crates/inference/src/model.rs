@@ -76,12 +76,16 @@ impl<W: Weight> Model<W> {
 /// A model that is charged to the memory budget by itself, and not as part of a forest.
 pub struct ReservedModel<W> {
     pub model: Arc<Model<W>>,
-    _reservation: Reservation,
+    reservation: Reservation,
 }
 
 impl<W: Weight> ReservedModel<W> {
     pub fn new(model: Arc<Model<W>>, memory: &MemoryBudget) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self { _reservation: memory.reserve(model.estimate_bytes())?, model }))
+        Ok(Arc::new(Self { reservation: memory.reserve(model.estimate_bytes())?, model }))
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.reservation.get_byte_count()
     }
 }
 
@@ -135,6 +139,16 @@ impl Variables {
 
     pub fn get_axis(&self, variable: u32) -> Axis {
         Axis { variable, state_count: self.get_variable(variable).states.len() as u32 }
+    }
+
+    /// Returns `axes` of `source` in this numbering, if each of their variables has the same states here.
+    pub fn find_equal_axes(&self, axes: &[Axis], source: &Self) -> Option<Axes> {
+        let find_axis = |axis: &Axis| {
+            let variable = source.get_variable(axis.variable);
+            let index = self.find_index(&variable.name)?;
+            (self.get_variable(index).states == variable.states).then(|| self.get_axis(index))
+        };
+        axes.iter().map(find_axis).collect()
     }
 
     /// Renumbers `table` from `source` to these variables, and drops the states that they lack.

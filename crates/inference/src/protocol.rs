@@ -13,11 +13,12 @@ use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::link_residuals::{ReceivedResiduals, SentResidual};
 use crate::local_stage::LocalPass;
 use crate::merge::{Merged, StageInput};
 use crate::model::ReservedModel;
 use crate::propagate::ResultRows;
-use crate::stage::{RankContext, Role};
+use crate::stage::RankContext;
 use crate::weight::Weight;
 use crate::wire::{
     ResidualUpdate, Version, WireTables, check_factor_indexes, decode_tables, encode_tables,
@@ -65,14 +66,35 @@ pub struct Participant<'a> {
     pub tree_channel: &'a Communicator,
     pub result_channel: &'a Communicator,
     pub coordinator: NodeId,
+    /// Applies to the messages that depend on the query. See [`encode_tables`].
+    pub may_abridge: bool,
 }
 
 impl Participant<'_> {
-    /// Serves the attempt until the caller drops the future.
-    pub async fn serve_attempt<W: Weight>(&self) -> Result<Infallible> {
+    /// Serves the attempt until its `outcome` is known.
+    pub async fn serve_attempt<W: Weight, T>(
+        &self,
+        outcome: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut sent = None;
+        let outcome = tokio::select! {
+            biased;
+            Err(error) = self.serve_tree::<W>(&mut sent) => Err(error),
+            outcome = outcome => outcome,
+        }?;
+        if let Some(sent) = sent {
+            sent.confirm_receipt(&self.context);
+        }
+        Ok(outcome)
+    }
+
+    async fn serve_tree<W: Weight>(
+        &self,
+        sent: &mut Option<SentResidual<W>>,
+    ) -> Result<Infallible> {
         let tree = &self.context.input.model_tree;
         if let Some(parent) = tree.get_parent(self.context.rank) {
-            return self.serve_parent::<W>(parent).await;
+            return self.serve_parent(parent, sent).await;
         }
         if tree.root == self.context.rank {
             self.serve_as_root::<W>().await?;
@@ -100,7 +122,11 @@ impl Participant<'_> {
         self.run_downward(&stages, Vec::new()).await
     }
 
-    async fn serve_parent<W: Weight>(&self, parent: NodeId) -> Result<Infallible> {
+    async fn serve_parent<W: Weight>(
+        &self,
+        parent: NodeId,
+        sent: &mut Option<SentResidual<W>>,
+    ) -> Result<Infallible> {
         let (stages, locations) = match self.run_upward::<W>().await {
             Err(error) if error.state == SqlState::LIMIT_EXCEEDED => {
                 self.tree_channel.send(parent, &Result::<Upward>::Err(error));
@@ -110,20 +136,13 @@ impl Participant<'_> {
         };
         let StageInput { ref residual, changed_factors, requested_factors } =
             stages.merged.propagation.export_residual()?;
-        let (cache, version) = (&self.context.input.cache, &stages.residual_version);
-        let needs_outside_messages = !requested_factors.is_empty();
-        let slot = self.context.get_slot(Role::SentResidual { parent });
-        let previous = cache.get_latest::<ReservedModel<W>>(slot);
-        cache
-            .get_or_build(slot, *version, || ReservedModel::new(residual.clone(), &cache.memory))?;
+        let (version, needs_outside_messages) =
+            (stages.residual_version, !requested_factors.is_empty());
+        let sent = sent.insert(SentResidual { parent, version, model: residual.clone() });
         let upward = Upward {
-            version: *version,
-            update: ResidualUpdate::encode(
-                *version,
-                residual,
-                previous.as_ref().map(|(version, sent)| (*version, &*sent.model)),
-            ),
-            changed_factors: encode_tables(&changed_factors),
+            version,
+            update: sent.encode_update(&self.context),
+            changed_factors: encode_tables(&changed_factors, self.may_abridge),
             requested_factors,
             locations,
         };
@@ -190,23 +209,21 @@ impl Participant<'_> {
         locations.reporters.extend(child_locations.reporters.iter());
 
         let (cache, precision) = (&self.context.input.cache, self.context.attempt.precision);
-        let slot = self.context.get_slot(Role::ReceivedResidual { child });
-        let required_version = update.get_required_version(version);
-        let base = required_version
-            .and_then(|required| cache.get_version::<ReservedModel<W>>(slot, required))
-            .map(|received| received.model.clone());
-        if required_version.is_some() && base.is_none() {
-            self.tree_channel.send(child, &Downward::ResendResidual);
-            update = self.tree_channel.receive(child).await?;
-        }
-        let residual = match update {
-            ResidualUpdate::Unchanged => update.apply(base, precision)?,
-            _ => run_compute(move || update.apply(base, precision)).await?,
+        let received = ReceivedResiduals::<W>::open(&self.context, child)?;
+        let residual = match received.find_version(version) {
+            Some(residual) => residual,
+            None => {
+                let required_version = update.get_required_version(version);
+                let base = required_version.and_then(|required| received.find_version(required));
+                if required_version.is_some() && base.is_none() {
+                    self.tree_channel.send(child, &Downward::ResendResidual);
+                    update = self.tree_channel.receive(child).await?;
+                }
+                let residual = run_compute(move || update.apply(base, precision)).await?;
+                received.add_version(version, ReservedModel::new(residual.clone(), &cache.memory)?);
+                residual
+            }
         };
-        let residual = cache
-            .get_or_build(slot, version, || ReservedModel::new(residual, &cache.memory))?
-            .model
-            .clone();
         check_factor_indexes(&requested_factors, &residual)?;
         let changed_factors = decode_tables(changed_factors, &residual, precision)?;
         Ok((StageInput { residual, changed_factors, requested_factors }, version))
@@ -220,7 +237,8 @@ impl Participant<'_> {
         if !stages.local.has_targets() && !stages.merged.propagation.has_requests() {
             return Ok(());
         }
-        let (shared_stages, context) = (stages.clone(), self.context.clone());
+        let (shared_stages, context, may_abridge) =
+            (stages.clone(), self.context.clone(), self.may_abridge);
         let (child_messages, report) = run_compute(move || {
             let Stages { local, merged, .. } = &*shared_stages;
             let mut rows = ResultRows::new(&context.input.cache.query_memory);
@@ -233,7 +251,9 @@ impl Participant<'_> {
             local.run_downward(&context, &input_messages[0], &mut rows)?;
             let report =
                 (!rows.list.is_empty()).then(|| encode_batch(&Batch::from_rows(3, &rows.list)));
-            Ok((input_messages[1..].iter().map(encode_tables).collect_vec(), report))
+            let child_messages =
+                input_messages[1..].iter().map(|tables| encode_tables(tables, may_abridge));
+            Ok((child_messages.collect_vec(), report))
         })
         .await?;
         for (child, messages) in stages.waiting_children.iter().zip(child_messages) {

@@ -106,14 +106,24 @@ pub async fn compute_marginals(
 ) -> Result<Batch> {
     let mut attempt = Attempt { is_max_product: input.query.is_max_product, ..Attempt::FIRST };
     let mut attempt_index = 0;
+    // A query of all variables is likely to meet a rounding tie, which abridged messages cannot decide.
+    let mut may_abridge = !attempt.is_max_product
+        && input.query.variables.is_some()
+        && input.model_tree.list_members().len() > 1;
     loop {
-        match run_attempt(&communicator.open_channel(attempt_index), control_tree, &input, attempt)
-            .await?
+        match run_attempt(
+            &communicator.open_channel(attempt_index),
+            control_tree,
+            &input,
+            attempt,
+            may_abridge,
+        )
+        .await?
         {
             Outcome::Answer(batch) => return Ok(batch),
             Outcome::Retry(next_attempt) => attempt = next_attempt,
         }
-        attempt_index += 1;
+        (attempt_index, may_abridge) = (attempt_index + 1, false);
     }
 }
 
@@ -122,47 +132,50 @@ async fn run_attempt(
     control_tree: &Tree,
     input: &RankInput,
     attempt: Attempt,
+    may_abridge: bool,
 ) -> Result<Outcome> {
     let (tree_channel, result_channel) =
         (&communicator.open_channel(0), &communicator.open_channel(1));
     let context = Arc::new(RankContext::new(input.clone(), communicator.rank(), attempt));
-    let participant =
-        Participant { context, tree_channel, result_channel, coordinator: control_tree.root };
-    let serve_attempt = async {
-        match (attempt.is_max_product, attempt.precision) {
-            (false, FastWeight::PRECISION) => participant.serve_attempt::<FirstWeight>().await,
-            (false, _) => participant.serve_attempt::<SumWeight<WideWeight>>().await,
-            (true, FastWeight::PRECISION) => {
-                participant.serve_attempt::<MaxWeight<FastWeight>>().await
-            }
-            (true, _) => participant.serve_attempt::<MaxWeight<WideWeight>>().await,
-        }
+    let participant = Participant {
+        context,
+        tree_channel,
+        result_channel,
+        coordinator: control_tree.root,
+        may_abridge,
     };
     let wait_for_outcome = async {
         if communicator.rank() != control_tree.root {
             let next_attempt: Option<Attempt> = communicator.broadcast(control_tree, None).await?;
             return Ok(next_attempt.map_or(Outcome::Answer(Batch::empty(3)), Outcome::Retry));
         }
-        let outcome = collect_reports(result_channel, input, attempt).await?;
+        let outcome = collect_reports(result_channel, input, attempt, may_abridge).await?;
         let next_attempt =
             if let Outcome::Retry(next_attempt) = outcome { Some(next_attempt) } else { None };
         communicator.broadcast(control_tree, Some(next_attempt)).await?;
         Ok(outcome)
     };
-    tokio::select! {
-        biased;
-        Err(error) = serve_attempt => Err(match attempt.is_conditioned && error == create_zero_model_error() {
-            true => create_evidence_error(&input.query.evidence),
-            false => error,
-        }),
-        outcome = wait_for_outcome => outcome,
-    }
+    let outcome = match (attempt.is_max_product, attempt.precision) {
+        (false, FastWeight::PRECISION) => {
+            participant.serve_attempt::<FirstWeight, _>(wait_for_outcome).await
+        }
+        (false, _) => participant.serve_attempt::<SumWeight<WideWeight>, _>(wait_for_outcome).await,
+        (true, FastWeight::PRECISION) => {
+            participant.serve_attempt::<MaxWeight<FastWeight>, _>(wait_for_outcome).await
+        }
+        (true, _) => participant.serve_attempt::<MaxWeight<WideWeight>, _>(wait_for_outcome).await,
+    };
+    outcome.map_err(|error| match attempt.is_conditioned && error == create_zero_model_error() {
+        true => create_evidence_error(&input.query.evidence),
+        false => error,
+    })
 }
 
 async fn collect_reports(
     result_channel: &Communicator,
     input: &RankInput,
     attempt: Attempt,
+    may_abridge: bool,
 ) -> Result<Outcome> {
     let reporters = match result_channel.receive::<Announcement>(input.model_tree.root).await? {
         Ok(reporters) => reporters,
@@ -178,6 +191,9 @@ async fn collect_reports(
     let batch = run_compute(move || sort_reports(&reports)).await?;
     if batch.columns[2].count_nulls() == 0 {
         return Ok(Outcome::Answer(batch));
+    }
+    if may_abridge {
+        return Ok(Outcome::Retry(attempt));
     }
     if attempt.precision >= MAX_PRECISION {
         let message = format!(

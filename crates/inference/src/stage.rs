@@ -25,20 +25,11 @@ const MAX_RESIDUAL_ENTRIES: f64 = (1 << 20) as f64;
 /// What a cache slot holds.
 #[derive(Serialize)]
 pub enum Role {
-    Section {
-        slot_index: u32,
-    },
+    Section { slot_index: u32 },
     LocalStage,
-    MergeStage {
-        root: NodeId,
-    },
-    /// A link's two ends each keep the residual that last crossed it.
-    SentResidual {
-        parent: NodeId,
-    },
-    ReceivedResidual {
-        child: NodeId,
-    },
+    MergeStage { root: NodeId },
+    SentResidual { parent: NodeId },
+    ReceivedResiduals { child: NodeId },
 }
 
 pub struct RankContext {

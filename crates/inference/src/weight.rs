@@ -146,6 +146,12 @@ impl FastWeight {
         self.truncation_count
     }
 
+    /// That counts as `2^bit_count` truncations.
+    pub fn drop_low_bits(self, bit_count: u32) -> Self {
+        let truncation_count = self.truncation_count + (1 << bit_count);
+        Self::new(self.mantissa >> bit_count << bit_count, self.exponent, truncation_count)
+    }
+
     /// Returns two doubles whose sum is the first 106 bits of the value divided by `2^exponent`.
     pub fn to_doubles(self, exponent: i64) -> [f64; 2] {
         let convert_bits = |shift: i64| {

@@ -1,5 +1,7 @@
 //! The encoded forms of tables and residuals.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,6 +16,10 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::model::{IndexedTables, Model, Variable, Variables};
 use crate::table::{Axes, Axis, Table, count_cells};
 use crate::weight::{Weight, WideWeight};
+
+/// The mantissa bits that an abridged weight loses. After a hundred such messages, one probability in
+/// 2^33 is too close to a midpoint to be rounded.
+const ABRIDGED_BIT_COUNT: u32 = 32;
 
 /// A 128-bit hash of the content that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,6 +36,8 @@ pub struct WireTable {
     variables: Vec<u32>,
     sparse_states: Option<Vec<u32>>,
     max_truncation_count: u64,
+    /// Whether the weights lack their suffixes. See [`encode_tables`].
+    is_abridged: bool,
     /// That of the least power of two above all weights.
     max_exponent: i64,
     /// Each mantissa, and how many bits below that of the largest weight its top bit is.
@@ -39,8 +47,15 @@ pub struct WireTable {
 pub type WireTables = Vec<(u32, WireTable)>;
 
 impl WireTable {
-    pub fn encode<W: Weight>(table: &Table<W>) -> Self {
-        let weights: Vec<WideWeight> = table.weights.iter().map(W::to_wide).collect();
+    fn encode<W: Weight>(table: &Table<W>, may_abridge: bool) -> Self {
+        let is_inexact =
+            |weight: &W| weight.as_fast().is_some_and(|weight| weight.get_truncation_count() > 0);
+        let is_abridged = may_abridge && table.weights.iter().any(is_inexact);
+        let convert_weight = |weight: &W| match weight.as_fast().filter(|_| is_abridged) {
+            Some(weight) => weight.drop_low_bits(ABRIDGED_BIT_COUNT).to_wide(),
+            None => weight.to_wide(),
+        };
+        let weights: Vec<WideWeight> = table.weights.iter().map(convert_weight).collect();
         let nonzero_weights = weights.iter().filter(|weight| !weight.is_zero());
         let max_exponent = nonzero_weights.map(WideWeight::get_top_exponent).max().unwrap_or(0);
         let max_truncation_count =
@@ -49,13 +64,16 @@ impl WireTable {
             let depth =
                 if weight.is_zero() { 0 } else { max_exponent.abs_diff(weight.get_top_exponent()) };
             let mut bytes = weight.mantissa.to_le_bytes().into_vec();
-            original.append_suffix(&mut bytes, max_truncation_count == 0);
+            if !is_abridged {
+                original.append_suffix(&mut bytes, max_truncation_count == 0);
+            }
             (bytes.into(), depth)
         };
         Self {
             variables: table.axes.iter().map(|axis| axis.variable).collect(),
             sparse_states: table.sparse_states.clone(),
             max_truncation_count,
+            is_abridged,
             max_exponent,
             weights: weights.iter().zip(&table.weights).map(encode_weight).collect(),
         }
@@ -70,7 +88,7 @@ impl WireTable {
             .filter(|axes| self.has_shape(axes))
             .ok_or_else(|| create_decoding_error("table"))?;
         let decode_weight = |(bytes, depth): &(Box<[u8]>, u64)| {
-            W::from_suffixed(bytes, self.max_truncation_count == 0, |bytes| {
+            let decode_mantissa = |bytes: &[u8]| {
                 let mantissa = UBig::from_le_bytes(bytes);
                 let exponent = self.max_exponent - (depth + mantissa.bit_len() as u64) as i64;
                 WideWeight {
@@ -79,7 +97,11 @@ impl WireTable {
                     truncation_count: self.max_truncation_count,
                     precision,
                 }
-            })
+            };
+            match self.is_abridged {
+                true => Some(W::from_wide(decode_mantissa(bytes))),
+                false => W::from_suffixed(bytes, self.max_truncation_count == 0, decode_mantissa),
+            }
         };
         let weights = self.weights.iter().map(decode_weight).collect::<Option<_>>();
         let weights = weights.ok_or_else(|| create_decoding_error("weight"))?;
@@ -110,8 +132,10 @@ impl WireTable {
     }
 }
 
-pub fn encode_tables<W: Weight>(tables: &IndexedTables<W>) -> WireTables {
-    tables.iter().map(|(factor, table)| (*factor, WireTable::encode(table))).collect()
+/// If `may_abridge`, an inexact sum-product weight loses its residue and its lowest bits, which halves
+/// its size. The receiver then cannot decide a rounding tie.
+pub fn encode_tables<W: Weight>(tables: &IndexedTables<W>, may_abridge: bool) -> WireTables {
+    tables.iter().map(|(factor, table)| (*factor, WireTable::encode(table, may_abridge))).collect()
 }
 
 /// Decodes tables that refer to the factors and variables of `model`.
@@ -141,10 +165,11 @@ pub fn check_factor_indexes<'a, W>(
 #[derive(Serialize, Deserialize)]
 pub enum ResidualUpdate {
     Unchanged,
-    /// The variables are those of version `base`, and only `factors` differ from it.
     Patched {
         base: Version,
-        factors: WireTables,
+        /// `None` if they are those of `base`.
+        variables: Option<Bytes>,
+        factors: Vec<FactorUpdate>,
     },
     Complete {
         variables: Bytes,
@@ -152,8 +177,36 @@ pub enum ResidualUpdate {
     },
 }
 
+#[derive(Serialize, Deserialize)]
+pub enum FactorUpdate {
+    /// Factors of the base.
+    Kept(Range<u32>),
+    New(WireTable),
+}
+
+fn list_factor_updates<W: Weight>(residual: &Model<W>, base: &Model<W>) -> Vec<FactorUpdate> {
+    let renumber_factor = |(factor, index): (&Arc<Table<W>>, u32)| {
+        Some((residual.variables.find_equal_axes(&factor.axes, &base.variables)?, index))
+    };
+    let base_indexes =
+        BTreeMap::from_iter(base.factors.iter().zip(0..).filter_map(renumber_factor));
+    let mut updates = Vec::new();
+    for factor in &residual.factors {
+        let is_equal = |&index: &u32| {
+            let other = &base.factors[index as usize];
+            (&other.sparse_states, &other.weights) == (&factor.sparse_states, &factor.weights)
+        };
+        match (base_indexes.get(&factor.axes).copied().filter(is_equal), updates.last_mut()) {
+            (Some(index), Some(FactorUpdate::Kept(range))) if range.end == index => range.end += 1,
+            (Some(index), _) => updates.push(FactorUpdate::Kept(index..index + 1)),
+            (None, _) => updates.push(FactorUpdate::New(WireTable::encode(factor, false))),
+        }
+    }
+    updates
+}
+
 impl ResidualUpdate {
-    /// `previous` is the residual that was last sent to the same parent.
+    /// `previous` is a residual that the parent has.
     pub fn encode<W: Weight>(
         version: Version,
         residual: &Model<W>,
@@ -161,21 +214,13 @@ impl ResidualUpdate {
     ) -> Self {
         match previous {
             Some((base, _)) if base == version => Self::Unchanged,
-            Some((base, previous))
-                if previous.variables.list == residual.variables.list
-                    && previous.factors.len() == residual.factors.len() =>
-            {
-                let changed = (0..)
-                    .zip(&residual.factors)
-                    .filter(|&(index, factor)| previous.factors[index as usize] != *factor);
-                Self::Patched {
-                    base,
-                    factors: changed
-                        .map(|(index, factor)| (index, WireTable::encode(factor)))
-                        .collect(),
-                }
-            }
-            _ => Self::encode_complete(residual),
+            Some((base, previous)) => Self::Patched {
+                base,
+                variables: (previous.variables.list != residual.variables.list)
+                    .then(|| encode_variables(&residual.variables)),
+                factors: list_factor_updates(residual, previous),
+            },
+            None => Self::encode_complete(residual),
         }
     }
 
@@ -191,10 +236,13 @@ impl ResidualUpdate {
     }
 
     pub fn encode_complete<W: Weight>(residual: &Model<W>) -> Self {
-        let rows: Vec<[Value; 3]> = residual.variables.list.iter().map(encode_variable).collect();
         Self::Complete {
-            variables: encode_batch(&Batch::from_rows(3, &rows)).into(),
-            factors: residual.factors.iter().map(|factor| WireTable::encode(factor)).collect(),
+            variables: encode_variables(&residual.variables),
+            factors: residual
+                .factors
+                .iter()
+                .map(|factor| WireTable::encode(factor, false))
+                .collect(),
         }
     }
 
@@ -214,22 +262,43 @@ impl ResidualUpdate {
         precision: usize,
     ) -> Result<Arc<Model<W>>> {
         match (self, base) {
-            (Self::Unchanged, Some(base)) => Ok(base),
-            (Self::Patched { factors: changed, .. }, Some(base)) => {
-                let mut factors = base.factors.clone();
-                for (index, factor) in decode_tables(changed, &base, precision)? {
-                    factors[index as usize] = factor;
+            (Self::Patched { variables, factors: updates, .. }, Some(base)) => {
+                let variables = match variables {
+                    Some(bytes) => decode_variables(&bytes)?,
+                    None => base.variables.list.iter().cloned().collect(),
+                };
+                let renumber_factor = |index: u32| {
+                    let factor = base.factors.get(index as usize)?;
+                    let axes = variables.find_equal_axes(&factor.axes, &base.variables)?;
+                    if axes == factor.axes {
+                        return Some(factor.clone());
+                    }
+                    let sparse_states = factor.sparse_states.clone();
+                    Some(Arc::new(Table {
+                        sparse_states,
+                        ..Table::from_cells(axes, factor.weights.clone())
+                    }))
+                };
+                let mut factors = Vec::new();
+                for update in updates {
+                    match update {
+                        FactorUpdate::New(factor) => {
+                            factors.push(factor.decode(&variables, precision)?)
+                        }
+                        FactorUpdate::Kept(indexes) => {
+                            for index in indexes {
+                                factors.push(
+                                    renumber_factor(index)
+                                        .ok_or_else(|| create_decoding_error("factor index"))?,
+                                );
+                            }
+                        }
+                    }
                 }
-                Ok(Arc::new(Model {
-                    variables: base.variables.list.iter().cloned().collect(),
-                    factors,
-                }))
+                Ok(Arc::new(Model { variables, factors }))
             }
             (Self::Complete { variables, factors }, _) => {
-                let rows = decode_batch(&variables)?.to_rows();
-                let variables =
-                    rows.iter().map(|row| decode_variable(row)).collect::<Option<Variables>>();
-                let variables = variables.ok_or_else(|| create_decoding_error("variable"))?;
+                let variables = decode_variables(&variables)?;
                 let factors =
                     factors.into_iter().map(|factor| factor.decode(&variables, precision));
                 Ok(Arc::new(Model { factors: factors.collect::<Result<_>>()?, variables }))
@@ -237,6 +306,17 @@ impl ResidualUpdate {
             _ => Err(create_decoding_error("residual update")),
         }
     }
+}
+
+fn encode_variables(variables: &Variables) -> Bytes {
+    let rows: Vec<[Value; 3]> = variables.list.iter().map(encode_variable).collect();
+    encode_batch(&Batch::from_rows(3, &rows)).into()
+}
+
+fn decode_variables(bytes: &Bytes) -> Result<Variables> {
+    let rows = decode_batch(bytes)?.to_rows();
+    let variables = rows.iter().map(|row| decode_variable(row)).collect::<Option<Variables>>();
+    variables.ok_or_else(|| create_decoding_error("variable"))
 }
 
 fn encode_variable(variable: &Variable) -> [Value; 3] {

@@ -12,11 +12,18 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::residue::get_modulus;
+
 /// The last byte is the format version. A file of another version is built again.
-const HEADER: &[u8] = b"CWMS\x06";
+const MAGIC: &[u8] = b"CWMS\x07";
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 /// The offset and the checksum of the footer.
 const TRAILER_BYTES: usize = 16;
+
+/// Summaries have residues, so a file with another modulus is built again too.
+fn create_header() -> Vec<u8> {
+    [MAGIC, &get_modulus().to_le_bytes()].concat()
+}
 
 pub type FileContent = Box<dyn FileReader>;
 
@@ -52,8 +59,9 @@ pub struct FileWriter<'a> {
 
 impl<'a> FileWriter<'a> {
     pub fn create(disk: &'a dyn Disk, name: &'a str) -> Result<Self> {
-        disk.stage_derived_file(name, HEADER)?;
-        Ok(Self { disk, name, buffer: Vec::new(), length: HEADER.len() })
+        let header = create_header();
+        disk.stage_derived_file(name, &header)?;
+        Ok(Self { disk, name, buffer: Vec::new(), length: header.len() })
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
@@ -88,8 +96,9 @@ impl<'a> FileWriter<'a> {
 }
 
 pub fn open_content(disk: &dyn Disk, name: &str) -> Result<FileContent> {
+    let header = create_header();
     let has_header =
-        |file: &FileContent| file.read_range(0..HEADER.len()).is_ok_and(|bytes| bytes == HEADER);
+        |file: &FileContent| file.read_range(0..header.len()).is_ok_and(|bytes| bytes == header);
     (disk.open_file(name)?.filter(has_header))
         .ok_or_else(|| Error::corrupted(format!("{name} is not a current section file")))
 }

@@ -21,6 +21,7 @@ use super::summaries::ChangedSummaries;
 use crate::query::{Attempt, FirstWeight};
 use crate::runs::ModelFragment;
 use crate::weight::Weight;
+use crate::wire::Version;
 
 const FILE_PREFIX: &str = "model-";
 const FILE_SUFFIXES: [&str; 2] = [".sections", ".summaries"];
@@ -49,6 +50,8 @@ struct Slot {
     file: Mutex<Option<Arc<SectionFile>>>,
     /// Those of the last query. The summaries depend on them.
     shared_codes: Mutex<Option<Vec<KeyCode>>>,
+    /// See [`SectionStore::get_summary_version`].
+    summary_version: Mutex<Option<Version>>,
     /// Queries that can use `file` do not wait for it.
     build_lock: Mutex<()>,
 }
@@ -78,7 +81,19 @@ impl SectionStore {
                 self.summarize_writes(file, ModelFragment { snapshot, ..fragment }).ok();
             }
         };
-        self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_BACKGROUND, summarize_writes).map(drop)
+        let file =
+            self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_BACKGROUND, summarize_writes)?;
+        self.open_slot(fragment.home, fragment.table)
+            .summary_version
+            .lock()
+            .get_or_insert(file.version);
+        Ok(())
+    }
+
+    /// Returns a version that changes with the summaries of the root sections, as the background work
+    /// has last computed them, or `None` while the file is built or read. Most writes to a Bayesian network keep it.
+    pub fn get_summary_version(&self, home: NodeId, table: TableId) -> Option<Version> {
+        *self.slots.try_lock()?.get(&(home, table))?.summary_version.lock()
     }
 
     fn get_shared_codes(&self, fragment: ModelFragment<'_>) -> Option<Vec<KeyCode>> {
@@ -99,8 +114,11 @@ impl SectionStore {
     fn summarize_writes(&self, file: Arc<SectionFile>, fragment: ModelFragment<'_>) -> Result<()> {
         let Some(shared_codes) = self.get_shared_codes(fragment) else { return Ok(()) };
         let conditions = (Attempt::FIRST, &[][..]);
-        self.summarize_file::<FirstWeight>(file, fragment, &shared_codes, conditions, None)
-            .map(drop)
+        let sections =
+            self.summarize_file::<FirstWeight>(file, fragment, &shared_codes, conditions, None)?;
+        *self.open_slot(fragment.home, fragment.table).summary_version.lock() =
+            Some(Version::from_content(&sections.get_root_versions()));
+        Ok(())
     }
 
     /// `conditions` are the attempt and its compiled evidence. `earlier` lends its summaries.
@@ -175,6 +193,7 @@ impl SectionStore {
             Arc::new(Slot {
                 file: Mutex::new(file.ok().map(Arc::new)),
                 shared_codes: Mutex::default(),
+                summary_version: Mutex::default(),
                 build_lock: Mutex::default(),
             })
         };

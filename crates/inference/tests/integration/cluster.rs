@@ -204,6 +204,20 @@ impl Cluster {
         Ok(batches.iter().flat_map(Batch::to_rows).map(convert_row).collect())
     }
 
+    /// Runs all ranks but `absent_rank` until they wait for it.
+    pub fn start_and_cancel_query(&self, absent_rank: NodeId) {
+        let network = LocalNetwork::new(self.caches.len());
+        let query = Arc::new(self.build_query(Some(&[]), &[]));
+        let ranks = self.control_tree.list_members();
+        let ranks = ranks.iter().filter(|&rank| rank != absent_rank);
+        let programs =
+            ranks.map(|rank| self.run_rank(network.create_communicator(rank), query.clone()));
+        let mut programs = std::pin::pin!(futures::future::join_all(programs));
+        for _ in 0..self.caches.len() {
+            assert!(futures::FutureExt::now_or_never(&mut programs).is_none());
+        }
+    }
+
     async fn run_rank(
         &self,
         communicator: Communicator,

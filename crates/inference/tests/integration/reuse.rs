@@ -7,6 +7,7 @@ use cutwise_runtime::MemoryBudget;
 use cutwise_types::SqlState;
 use itertools::Itertools;
 use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::{
     Cluster, create_cache, create_limited_cache, create_sectioned_cache, draw_tree, place_randomly,
@@ -46,12 +47,7 @@ fn answers_follow_writes_restarts_and_new_trees() {
 #[test]
 fn new_evidence_coordinator_or_weight_sends_only_what_changed() {
     let rng = &mut create_rng(2);
-    let mut fragments =
-        place_randomly(&draw_pairwise(list_grid_edges(300, 3), rng), RANK_COUNT, rng);
-    let mut cluster = Cluster::from_fragments(&fragments, rng);
-    cluster.run_query(Some(&["v0"]), &[]).unwrap();
-    assert!(cluster.max_link_bytes > 10_000);
-
+    let (mut fragments, mut cluster) = start_lattice_cluster(rng);
     cluster.control_tree = draw_tree(RANK_COUNT, rng);
     cluster.run_query(Some(&["v700"]), &[("v20", 1)]).unwrap();
     assert!(cluster.max_link_bytes < 500, "{} bytes", cluster.max_link_bytes);
@@ -60,6 +56,47 @@ fn new_evidence_coordinator_or_weight_sends_only_what_changed() {
     cluster.store_fragments(&fragments);
     cluster.run_query(Some(&["v700"]), &[]).unwrap();
     assert!(cluster.max_link_bytes < 2000, "{} bytes", cluster.max_link_bytes);
+}
+
+fn start_lattice_cluster(rng: &mut ChaCha8Rng) -> (Vec<Vec<Factor>>, Cluster) {
+    let fragments = place_randomly(&draw_pairwise(list_grid_edges(300, 3), rng), RANK_COUNT, rng);
+    let mut cluster = Cluster::from_fragments(&fragments, rng);
+    cluster.run_query(Some(&["v0"]), &[]).unwrap();
+    assert!(cluster.max_link_bytes > 10_000);
+    (fragments, cluster)
+}
+
+/// A query's messages may be overtaken by another's, or lost when it is cancelled.
+#[test]
+fn a_cancelled_query_makes_no_rank_resend_its_residual() {
+    let rng = &mut create_rng(2);
+    let (mut fragments, mut cluster) = start_lattice_cluster(rng);
+    for (step, absent_rank) in cluster.model_tree.list_members().iter().enumerate() {
+        fragments.iter_mut().for_each(|factors| factors[step].entries[0].1 = 0.7);
+        cluster.store_fragments(&fragments);
+        cluster.start_and_cancel_query(absent_rank);
+        let rows = cluster.run_query(Some(&["v700"]), &[]);
+        assert!(cluster.max_link_bytes < 2000, "step {step}: {} bytes", cluster.max_link_bytes);
+        assert_eq!(rows, Cluster::from_fragments(&fragments, rng).run_query(Some(&["v700"]), &[]));
+    }
+}
+
+#[test]
+fn a_new_shared_variable_sends_only_the_changed_factors() {
+    let rng = &mut create_rng(2);
+    let (mut fragments, mut cluster) = start_lattice_cluster(rng);
+    let initial_bytes = cluster.max_link_bytes;
+    for (rank, factors) in fragments.iter_mut().enumerate() {
+        factors.push(Factor::draw_binary(&[100 * rank, 1000], rng));
+    }
+    cluster.store_fragments(&fragments);
+    let rows = cluster.run_query(Some(&["v700"]), &[]);
+    assert!(
+        cluster.max_link_bytes < initial_bytes / 3,
+        "{} of {initial_bytes} bytes",
+        cluster.max_link_bytes
+    );
+    assert_eq!(rows, Cluster::from_fragments(&fragments, rng).run_query(Some(&["v700"]), &[]));
 }
 
 /// Rank 0 has sections, and restarts at times. Each step adds, replaces or extends a factor, or compacts

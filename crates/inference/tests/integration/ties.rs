@@ -8,7 +8,7 @@ use cutwise_inference::InferenceCache;
 use cutwise_runtime::MemoryBudget;
 use cutwise_topology::Tree;
 use cutwise_types::NodeId;
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -82,6 +82,41 @@ fn ties_with_evidence_or_unnormalized_factors_below_them_match_the_oracle() {
     }
     // The perturbations move both ties to both sides.
     assert!((0..3).all(|step| rounded_values.contains(&(0.5f64.to_bits() + step))));
+}
+
+/// Earlier releases had these moduli. The factor of `v2` moves the tie by a multiple of one.
+#[test]
+fn a_difference_that_is_a_multiple_of_a_known_prime_is_no_tie() {
+    for (modulus, rank_count) in iproduct!([0x9e37_79b9_7f4a_7dcf, u64::MAX - 58], [1, 3]) {
+        let [high, low] =
+            [modulus >> 32 << 32, modulus & 0xffff_ffff].map(|part| part as f64 * 2f64.powi(-300));
+        let mut factors = build_tie(false);
+        factors.push(Factor::from_dense(&[(1, 2), (2, 3)], [1.0, high, low, 1.0, 0.0, 0.0]));
+        let mut cluster = Cluster::from_model(&factors, rank_count, &mut create_rng(1));
+        let rows = cluster.run_query(Some(&["v1"]), &[]).unwrap();
+        assert_eq!(rows, compute_expected(&factors, Some(&["v1"]), &[]));
+        assert_eq!(rows[0].2, 0.5f64.next_up());
+    }
+}
+
+/// The chain above `v0` scales both its states by a weight of thousands of bits.
+#[test]
+fn a_tie_behind_inexact_messages_needs_no_exact_arithmetic() {
+    let (rng, tie) = (&mut create_rng(1), build_tie(true));
+    let draw_symmetric = |index: usize| {
+        let [equal, unequal] = [(); 2].map(|()| rng.random_range(0.1..2.0));
+        Factor::from_binary(
+            &[if index == 2 { 0 } else { index }, index + 1],
+            [equal, unequal, unequal, equal],
+        )
+    };
+    let mut chain = (2..3000).map(draw_symmetric).collect_vec();
+    let fragments = [chain.split_off(1500), chain, tie.clone()];
+    let mut cluster = Cluster::from_fragments(&fragments, rng);
+    cluster.model_tree =
+        Arc::new(Tree { root: NodeId(0), parents: vec![None, Some(NodeId(0)), Some(NodeId(1))] });
+    let rows = cluster.run_query(Some(&["v1", "v2000"]), &[]).unwrap();
+    assert_eq!(rows[..2], compute_expected(&tie, Some(&["v1"]), &[]));
 }
 
 /// Exact arithmetic would need 50 bits for each factor of the chain.
