@@ -3,6 +3,7 @@
 
     define      writes a bundle without data; each machine generates its own rows
     generate    writes the Parquet files of some nodes into the bundle, for other tools
+    export      writes all rows, queries and some writes, for `cutwise-experiments trips`
     inject      on each machine: applies a scenario's faults to its nodes and links
     status      prints the state of the machines of a running cluster
     summarize   prints the tables of result files, also of an unfinished run
@@ -17,6 +18,7 @@ from pathlib import Path
 from cluster import Cluster, resolve_path
 from full_size.availability import build_initial_state
 from full_size.clients import read_measurements
+from full_size.export import export_bundle
 from full_size.faults import FAULT_PLANS, FaultPlanner
 from full_size.grid import GridOptions, define_grid, is_full_size, load_grid
 from full_size.injection import FaultInjector, check_start_time
@@ -113,6 +115,7 @@ def parse_arguments() -> argparse.Namespace:
     generate = commands.add_parser("generate")
     generate.add_argument("--bundle", type=Path, required=True)
     generate.add_argument("--only-nodes", nargs="+", metavar="ID", help="default: all")
+    commands.add_parser("export").add_argument("--bundle", type=Path, required=True)
     commands.add_parser("status").add_argument(
         "--cluster", type=Path, required=True, help="its cluster.json"
     )
@@ -176,6 +179,8 @@ def main() -> None:
         define_bundle(arguments)
     elif arguments.command == "generate":
         write_bundle_data(arguments.bundle, arguments.only_nodes)
+    elif arguments.command == "export":
+        export_bundle(arguments.bundle)
     elif arguments.command == "status":
         with join_overlay(arguments.cluster):
             print_status(Cluster(arguments.cluster, []))

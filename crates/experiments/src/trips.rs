@@ -27,8 +27,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 /// About the 1,000 rows a second of the scenario `steady`.
 const WRITE_INTERVAL: Duration = Duration::from_millis(30);
 
-/// Runs the queries whose shape or class contains `filter`.
-pub async fn measure_trips(bundle: &Path, filter: &str) -> Result<()> {
+/// Runs the queries whose shape or class contains one of the comma-separated `filters`.
+pub async fn measure_trips(bundle: &Path, filters: &str) -> Result<()> {
     let topology = Topology::read_file(&bundle.join(TOPOLOGY_FILE))?;
     let schema = std::fs::read_to_string(bundle.join("schema.sql"))?;
     let cluster = TestCluster::start(topology.clone(), &schema, 1).await?;
@@ -43,8 +43,11 @@ pub async fn measure_trips(bundle: &Path, filter: &str) -> Result<()> {
 
     let mut queries: Vec<Query> = read_records(&bundle.join(QUERIES_FILE))?;
     queries.retain(|query| {
-        let mut names = query.shape.iter().chain([&query.class]);
-        !query.refusal_ok && names.any(|name| name.contains(filter))
+        let names = query.shape.iter().chain([&query.class]);
+        let mut pairs = names.cartesian_product(filters.split(','));
+        !query.refusal_ok
+            && query.expected.is_some()
+            && pairs.any(|(name, filter)| name.contains(filter))
     });
     tokio::select! {
         biased;
@@ -141,7 +144,8 @@ async fn run_queries(cluster: &TestCluster, queries: &[Query]) -> Result<()> {
             .chain(trace.format_lines())
             .chain(messages.iter().map(describe_message))
             .chain(steps);
-        let bound = query.bound_rounds.unwrap_or(f64::NAN);
+        let limit_rounds = query.limit_seconds.map(|seconds| seconds / graph.get_round_seconds());
+        let bound = query.bound_rounds.or(limit_rounds).unwrap_or(f64::NAN);
         eprintln!(
             "{} on {}: {rounds:.1} rounds, bound {bound:.1}\n{}\n",
             query.sql,

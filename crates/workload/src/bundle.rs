@@ -37,6 +37,9 @@ pub struct Query {
     /// The larger of twice the hops to the farthest required node, and the rounds of `cut_bytes`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bound_rounds: Option<f64>,
+    /// What the generated workloads have in place of `bound_rounds`.
+    #[serde(default, alias = "reference_seconds", skip_serializing_if = "Option::is_none")]
+    pub limit_seconds: Option<f64>,
     /// May be absent only if `refusal_ok` is set.
     pub expected: Option<Vec<Row>>,
 }
