@@ -17,8 +17,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 /// Sending this many bytes of keys to the leader takes about a minute at 2 Mbit/s.
 const MAX_SENT_BYTES: u64 = 24 << 20;
-/// A larger directory is filled only once its index has gained keys.
-const MAX_EAGER_BYTES: u64 = 2 << 20;
 const CHUNK_BYTES: u64 = 128 << 10;
 /// All directories together take at most this share of the node's memory.
 const MEMORY_DIVISOR: u64 = 8;
@@ -119,8 +117,7 @@ fn choose_indexes(metadata: &Metadata) -> Vec<MetadataId> {
     let entries = metadata.entries.lock();
     let sizes = entries.iter().filter_map(|(&id, entry)| {
         let (definition, summary) = entry.get_index()?;
-        let is_useful = entry.publication.version.generation > 0
-            || (definition.is_domain() && summary.encoded_bytes <= MAX_EAGER_BYTES);
+        let is_useful = entry.publication.version.generation > 0 || definition.is_domain();
         (is_useful && summary.encoded_bytes <= MAX_SENT_BYTES).then_some((summary.entry_count, id))
     });
     let mut free_bytes = metadata.node.resources.memory.get_limit_bytes() as u64 / MEMORY_DIVISOR;

@@ -1,5 +1,6 @@
 //! Brings a rank's part of a holder index up to a query's snapshot.
 
+use std::future::pending;
 use std::sync::Arc;
 
 use cutwise_collective::Communicator;
@@ -9,7 +10,7 @@ use cutwise_holders::{
 };
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_topology::Tree;
-use cutwise_types::Result;
+use cutwise_types::{Result, mix_bits};
 use tokio::sync::oneshot;
 
 use crate::epoch::Epoch;
@@ -48,14 +49,35 @@ pub struct IndexUse<'a> {
     pub max_pending_count: usize,
 }
 
+/// Returns true on the root of `tree` if the `proofs` of all ranks, one for each index, show that every
+/// guess is right. Unlike the check at the leader, this needs no detour, but cannot correct a guess.
+pub async fn sum_proofs(
+    channel: &Communicator,
+    tree: &Tree,
+    proofs: Vec<oneshot::Receiver<u64>>,
+) -> Result<bool> {
+    let mut sum = Some(0u64);
+    for (position, proof) in (1..).zip(proofs) {
+        // The terms of different indexes must not cancel.
+        let terms = proof.await.ok().map(|terms| terms.wrapping_mul(mix_bits(position) | 1));
+        add_terms(&mut sum, terms);
+    }
+    Ok(channel.reduce(tree, sum, add_terms).await? == Some(Some(0)))
+}
+
+fn add_terms(sum: &mut Option<u64>, terms: Option<u64>) {
+    *sum = sum.zip(terms).map(|(sum, terms)| sum.wrapping_add(terms));
+}
+
 impl IndexUse<'_> {
     /// Returns the view that is valid for the snapshot. Sends `first_view` the guessed view if the
-    /// use is speculative, and otherwise the valid one.
+    /// use is speculative, and otherwise the valid one. Sends `proof` the rank's input to [`sum_proofs`].
     pub async fn synchronize_view(
         self,
         channel: Communicator,
         tree: &Tree,
         first_view: oneshot::Sender<HolderView>,
+        proof: oneshot::Sender<u64>,
     ) -> JobResult<HolderView> {
         let metadata_id = self.index.definition.compute_id();
         let (epoch, mut keys) = self.load_keys(metadata_id).await?;
@@ -81,8 +103,18 @@ impl IndexUse<'_> {
         if self.index.is_speculative {
             send_first_view(&view);
         }
-        let mut outcome =
-            self.check_keys(channel.open_channel(TREE_CHANNEL), tree, &guessed_keys).await?;
+        let send_proof = async {
+            match self.prove_guesses(epoch.as_deref(), guessed_keys.clone()).await {
+                Some(terms) => proof.send(terms).unwrap_or_default(),
+                None => drop(proof),
+            }
+            pending().await
+        };
+        let mut outcome = tokio::select! {
+            biased;
+            never = send_proof => never,
+            outcome = self.check_keys(channel.open_channel(TREE_CHANNEL), tree, &guessed_keys) => outcome?,
+        };
         if outcome.is_registry_lost {
             epoch.inspect(|epoch| epoch.registration.discard_registrations());
             outcome = self.check_keys(channel.open_channel(FALLBACK_CHANNEL), tree, &keys).await?;
@@ -133,6 +165,18 @@ impl IndexUse<'_> {
             keys = search_nearby(&channel, &neighbours, &keys, sides, hop_count).await?;
         }
         keys.apply_guesses().await
+    }
+
+    async fn prove_guesses(&self, epoch: Option<&Epoch>, keys: RankKeys) -> Option<u64> {
+        let registrations = match keys.pending.is_empty() {
+            true => Default::default(),
+            false => epoch?.registration.wait_for_calls().await?,
+        };
+        let (rank, sides) = (self.rank.id(), self.index.sides);
+        let key_count = (keys.pending.len() + keys.guesses.len()) / 4;
+        compute_keys(key_count, move || Ok(keys.prove_guesses(rank, &registrations, sides)))
+            .await
+            .ok()?
     }
 
     async fn check_keys(

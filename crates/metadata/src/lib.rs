@@ -51,7 +51,7 @@ use self::epochs::EpochStore;
 use self::files::MetadataFiles;
 pub use self::index_choice::NamedIndex;
 pub use self::index_definition::IndexDefinition;
-pub use self::index_use::{HolderView, IndexUse};
+pub use self::index_use::{HolderView, IndexUse, sum_proofs};
 pub use self::leader::{RefreshPriority, obtain_publication};
 use self::leader::{RefreshRequest, refresh_as_leader};
 use self::monitor::{monitor_changes, suggest_refresh};

@@ -74,6 +74,12 @@ impl RegistrationState {
         })
     }
 
+    /// Returns the registrations once the calls that are under way have ended.
+    pub async fn wait_for_calls(&self) -> Option<Registrations> {
+        drop(self.call_lock.lock().await);
+        self.update_session(|session| session.registrations.clone())
+    }
+
     /// Returns the keys of each call that a registry on `root` has answered.
     pub fn list_calls(&self, root: NodeId) -> Vec<KeySet> {
         let list_calls =

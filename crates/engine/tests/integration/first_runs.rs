@@ -250,3 +250,20 @@ async fn column_that_becomes_widespread_does_not_spoil_its_domain() {
     }
     assert!(byte_counts[0] < 20_000.0 && byte_counts[1] < 2000.0, "{byte_counts:?}");
 }
+
+/// A round trip takes 20 rounds. By way of the leader, the check of the holders takes up to 20 more.
+#[tokio::test(start_paused = true)]
+async fn valid_guesses_need_no_detour_through_the_leader() {
+    let cluster = start_ring(20).await;
+    cluster.run_sql(NodeId(0), "INSERT INTO readings VALUES (-1, 0, 0)").await.unwrap();
+    sleep(Duration::from_secs(15)).await;
+    for node in (0..20).map(NodeId) {
+        // The query starts while the registration of this private key is under way.
+        let insert = format!("INSERT INTO readings VALUES (-2 - {}, 0, 0)", node.0);
+        cluster.run_sql(node, &insert).await.unwrap();
+        assert_eq!(cluster.run_sql(node, JOIN).await.unwrap().format_rows(), ["48000"]);
+        let record = cluster.get_node(node).unwrap().executor.list_queries().remove(0);
+        let rounds = record.measurements.rounds;
+        assert!(is_prepared(record) && rounds < 27.0, "{rounds} rounds from {node:?}");
+    }
+}

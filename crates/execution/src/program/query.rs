@@ -4,6 +4,7 @@
 //! either waits for that, or speculates on a guess of their holders. If that is wrong, the result is
 //! discarded and the plan runs again, on the same snapshot, with patched holder maps.
 
+use std::future::pending;
 use std::hash::{Hash, Hasher};
 use std::mem::discriminant;
 use std::pin::pin;
@@ -13,12 +14,12 @@ use bytes::Bytes;
 use cutwise_algebra::Plan;
 use cutwise_collective::Communicator;
 use cutwise_job::{JobResult, Rank};
-use cutwise_metadata::{IndexDefinition, IndexUse, NamedIndex};
+use cutwise_metadata::{IndexDefinition, IndexUse, NamedIndex, sum_proofs};
 use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::Result;
 use futures::FutureExt;
-use futures::future::{Either, select, try_join_all};
+use futures::future::{FusedFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -29,7 +30,8 @@ use crate::stage::{CacheMode, Pipeline, Profiler, StageGraph, record_second_run}
 
 const FIRST_RUN_CHANNEL: usize = 0;
 const SECOND_RUN_CHANNEL: usize = 1;
-const FIRST_INDEX_CHANNEL: usize = 2;
+const PROOF_CHANNEL: usize = 2;
+const FIRST_INDEX_CHANNEL: usize = 3;
 /// Decoding a larger program would stall the links.
 const MAX_INLINE_DECODED_BYTES: usize = 32 << 10;
 
@@ -95,6 +97,13 @@ impl QueryProgram {
         Ok(())
     }
 
+    /// Whether the plan runs on guesses whose check goes by another node than the coordinator.
+    fn has_detour(&self, central_tree: &Tree, control_tree: &Tree) -> bool {
+        central_tree.root != control_tree.root
+            && !self.indexes.is_empty()
+            && self.indexes.iter().all(|index| index.is_speculative)
+    }
+
     async fn evaluate_plan(
         &self,
         executor: &RankExecutor,
@@ -128,30 +137,51 @@ impl QueryProgram {
             Interpreter::run_plan(&context, &graph, views, channel, validation)
         };
         let start_synchronization = |(index_position, index)| {
-            let (sender, first_view) = oneshot::channel();
+            let ((sender, first_view), (proof_sender, proof)) =
+                (oneshot::channel(), oneshot::channel());
             let max_pending_count = self.max_pending_count;
             let channel =
                 communicator.detach_clock().open_channel(FIRST_INDEX_CHANNEL + index_position);
             let metadata = &executor.metadata;
             let index = IndexUse { metadata, rank, index, index_position, max_pending_count };
-            (index.synchronize_view(channel, central_tree, sender), first_view.shared())
+            let synchronization =
+                index.synchronize_view(channel, central_tree, sender, proof_sender);
+            (synchronization, first_view.shared(), proof)
         };
-        let (synchronizations, first_views): (Vec<_>, _) =
-            self.indexes.iter().enumerate().map(start_synchronization).unzip();
+        let (synchronizations, first_views, proofs): (Vec<_>, _, _) =
+            self.indexes.iter().enumerate().map(start_synchronization).collect();
 
         let views = {
             let channel = communicator.detach_clock().open_channel(FIRST_RUN_CHANNEL);
             let (validation, is_valid) = oneshot::channel();
-            let run = pin!(run_plan(first_views, channel, is_valid));
+            let mut validation = Some(validation);
+            let mut validate = |time| validation.take().map(|sender| sender.send(time));
             // Without validation, `run` neither finishes nor fails.
-            let (views, run) = match select(pin!(try_join_all(synchronizations)), run).await {
-                Either::Left((views, run)) => (views?, run),
-                Either::Right((result, _)) => return result,
+            let mut run = pin!(run_plan(first_views, channel, is_valid).fuse());
+            let validate_early = async {
+                let channel = communicator.detach_clock().open_channel(PROOF_CHANNEL);
+                if self.has_detour(central_tree, &rank.control_tree)
+                    && sum_proofs(&channel, &rank.control_tree, proofs).await?
+                {
+                    validate(channel.get_logical_time());
+                }
+                pending().await
+            };
+            // The other ranks need this one's part of the check, even after the answer.
+            let run_until_failure = async {
+                run.as_mut().await?;
+                pending().await
+            };
+            let views = tokio::select! {
+                biased;
+                views = try_join_all(synchronizations) => views?,
+                failure = validate_early => return failure,
+                failure = run_until_failure => return failure,
             };
             let mut uses = self.indexes.iter().zip(&views);
             if !uses.any(|(index, view)| index.is_speculative && view.is_patched) {
-                validation.send(views.iter().map(|view| view.logical_time).max().unwrap_or(0)).ok();
-                return run.await;
+                validate(views.iter().map(|view| view.logical_time).max().unwrap_or(0));
+                return if run.is_terminated() { Ok(()) } else { run.await };
             }
             views
         };
