@@ -186,8 +186,7 @@ impl Planner<'_> {
         let mut seconds = self.cpu.estimate_operator_seconds(&operator, input, &profile);
         let group_count = profile.get_largest_row_count();
         if let Plan::Aggregate(aggregate) = &operator
-            && let Some(share) =
-                estimate_summary_share(aggregate, input, group_count, self.context.get_schema)
+            && let Some(share) = estimate_summary_share(aggregate, input, self.context.get_schema)
         {
             let row_seconds = input.cost.compute_seconds + seconds - group_count * ENTRY_SECONDS;
             seconds -= (1.0 - share) * row_seconds.max(0.0);

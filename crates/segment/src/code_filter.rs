@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use cutwise_encoding::IntegerMapping;
 use cutwise_types::simd::{extend_with_pairs, gather_clamped, map_slice};
-use cutwise_types::{Column, ColumnData, Result, find_set_indexes};
+use cutwise_types::{Column, ColumnData, Error, Result, find_set_indexes};
+use roaring::RoaringBitmap;
 
 use crate::Segment;
 use crate::column_reader::{create_format_error, find_dense_range, read_packed_block};
@@ -53,6 +54,32 @@ impl Segment {
             _ => find_dense_range(layout).map(Entries::Range),
         };
         Ok(entries.map(|entries| CodedColumn { segment: self, layout, entries, entry_count }))
+    }
+
+    /// Returns the rows with a value that passes. `select_values` is as for [`CodedColumn::create_filter`],
+    /// but never returns `None`.
+    pub fn find_rows(
+        &self,
+        index: usize,
+        select_values: impl Fn(Arc<Column>) -> Option<Vec<u32>> + Copy,
+    ) -> Result<RoaringBitmap> {
+        let column = self.open_coded_column(index)?;
+        let filter = column
+            .as_ref()
+            .map(|column| column.create_filter(select_values))
+            .transpose()?
+            .flatten();
+        let mut rows = RoaringBitmap::new();
+        for block_index in 0..self.block_count() {
+            let block_rows = self.get_block_rows(block_index);
+            let offsets = match column.as_ref().zip(filter.as_ref()) {
+                Some((column, filter)) => column.find_rows(block_index, filter)?,
+                None => select_values(self.read(&[index], block_rows.clone())?.columns.remove(0))
+                    .ok_or_else(|| Error::internal("cannot test the values of a segment"))?,
+            };
+            rows.extend(offsets.into_iter().map(|offset| block_rows.start as u32 + offset));
+        }
+        Ok(rows)
     }
 }
 

@@ -46,22 +46,28 @@ impl SegmentEncoder {
         self.add_fragment_column(column, &mut FragmentDictionary::default());
     }
 
-    /// Adds all `columns` if the segment then takes at most about `max_bytes`, and returns whether it does.
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        /// Mostly its sketch, and a block's zone map.
+        const COLUMN_FOOTER_BYTES: usize = 400;
+        self.output.len() + COLUMN_FOOTER_BYTES * self.footer.columns.len()
+    }
+
+    /// Adds all `columns` and subtracts their size from `budget_bytes`, or returns false if that is too small.
     pub(crate) fn add_columns_within<'a>(
         &mut self,
         columns: impl Iterator<Item = &'a Column>,
-        max_bytes: usize,
+        budget_bytes: &mut usize,
     ) -> bool {
-        /// Mostly its sketch, and a block's zone map.
-        const COLUMN_FOOTER_BYTES: usize = 400;
         let (byte_count, column_count) = (self.output.len(), self.footer.columns.len());
+        let max_bytes = self.estimate_bytes() + *budget_bytes;
         columns.for_each(|column| self.add_column(column));
-        let fits = self.output.len() + COLUMN_FOOTER_BYTES * self.footer.columns.len() <= max_bytes;
-        if !fits {
+        let remaining_bytes = max_bytes.checked_sub(self.estimate_bytes());
+        *budget_bytes = remaining_bytes.unwrap_or(*budget_bytes);
+        if remaining_bytes.is_none() {
             self.output.truncate(byte_count);
             self.footer.columns.truncate(column_count);
         }
-        fits
+        remaining_bytes.is_some()
     }
 
     /// As [`Self::add_column`]. `dictionary` has the state of the column after the earlier segments.

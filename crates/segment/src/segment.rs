@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::index_set::IndexSet;
-use crate::layout::{ColumnLayout, Footer, RowIdLayout};
+use crate::layout::{ColumnFormat, ColumnLayout, Footer, RowIdLayout};
 use crate::permutation::Permutation;
 use crate::{ColumnReader, DistinctSketch, ScanDictionary, SegmentEncoder, Zone};
 
@@ -233,6 +233,27 @@ impl Segment {
             return Ok(blocks.swap_remove(0));
         }
         Ok(Column::concatenate(&blocks.iter().collect::<Vec<_>>()))
+    }
+
+    /// Decodes the ascending `rows` of a column, and only the blocks that have one.
+    pub fn take_column(&self, column_index: usize, rows: &[u32]) -> Result<Column> {
+        let Some(reader) = self.open_column(column_index)?.filter(|_| !rows.is_empty()) else {
+            return Ok(Column::nulls(rows.len()));
+        };
+        let get_block = |row: u32| row as usize / BLOCK_ROW_COUNT;
+        let read_block = |rows: &[u32]| {
+            let offsets = Vec::from_iter(rows.iter().map(|row| row % BLOCK_ROW_COUNT as u32));
+            reader.read_rows(get_block(rows[0]), Some(&offsets))
+        };
+        let blocks = rows.chunk_by(|&left, &right| get_block(left) == get_block(right));
+        let blocks = blocks.map(read_block).collect::<Result<Vec<_>>>()?;
+        Ok(Column::concatenate(&Vec::from_iter(&blocks)))
+    }
+
+    /// Whether the segment has the column, as packed integers.
+    pub(crate) fn is_packed(&self, column_index: usize) -> bool {
+        let layout = self.get_layout(column_index);
+        layout.is_some_and(|layout| !matches!(layout.format, ColumnFormat::Batches))
     }
 
     /// Whether a dictionary has an entry that no row uses. Only a bulk load writes such entries.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::permutation::invert_permutation;
-use crate::{BLOCK_ROW_COUNT, Segment, find_key_order};
+use crate::{Segment, find_key_order};
 
 /// Row ids from this one on belong to an open transaction, and are used again after it.
 pub const FIRST_PROVISIONAL_ROW_ID: u64 = 1 << 62;
@@ -178,21 +178,17 @@ impl Part {
 
     /// Reads `rows`, which may have any order, and decodes only the blocks that have one.
     pub fn take_rows(&self, column_indexes: &[usize], rows: &[u32]) -> Result<Batch> {
+        let PartRows::Segment(segment) = &self.rows else {
+            return Ok(self.read(column_indexes, 0..self.row_count())?.take(rows));
+        };
         let order = find_key_order(rows);
         let sorted_rows = match &order {
             Some(order) => order.iter().map(|&position| rows[position as usize]).collect(),
             None => rows.to_vec(),
         };
-        let get_start = |row: u32| row - row % BLOCK_ROW_COUNT as u32;
-        let read_block = |rows: &[u32]| {
-            let start = get_start(rows[0]);
-            let end = self.row_count().min(start as usize + BLOCK_ROW_COUNT);
-            let offsets = Vec::from_iter(rows.iter().map(|row| row - start));
-            Ok(self.read(column_indexes, start as usize..end)?.take(&offsets))
-        };
-        let blocks = sorted_rows.chunk_by(|&left, &right| get_start(left) == get_start(right));
-        let batches = blocks.map(read_block).collect::<Result<Vec<_>>>()?;
-        let batch = Batch::concatenate(column_indexes.len(), &batches);
+        let take_column = |&index: &usize| segment.take_column(index, &sorted_rows).map(Arc::new);
+        let batch =
+            Batch::new(column_indexes.iter().map(take_column).collect::<Result<_>>()?, rows.len());
         Ok(order.map_or_else(|| batch.clone(), |order| batch.take(&invert_permutation(&order))))
     }
 

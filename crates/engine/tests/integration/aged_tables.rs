@@ -22,7 +22,10 @@ const SCHEMA: &str = "
         WITH (nodes = 's001')";
 const TIME: &str = "TIMESTAMP '2025-01-01' + minute * INTERVAL '1 minute'";
 const INSERTED_ROW_COUNT: u32 = 1500;
-const QUERIES: [&str; 8] = [
+const QUERIES: [&str; 11] = [
+    "SELECT DISTINCT meter, state FROM {} WHERE kwh > 0.98 ORDER BY 1, 2",
+    "SELECT DISTINCT meter FROM {} WHERE kwh < 0.002 AND volts > 233 ORDER BY 1",
+    "SELECT floor(volts), count(*) FROM {} WHERE volts <> 221 GROUP BY 1 ORDER BY 1",
     "SELECT count(*), count(at), sum(id * meter), min(at), max(at) FROM {}",
     "SELECT meter, count(*), sum(kwh), avg(volts), min(volts), max(at) FROM {} GROUP BY 1 ORDER BY 1",
     "SELECT at::date, count(kwh), max(kwh), sum(volts) FROM {} GROUP BY 1 ORDER BY 1",
@@ -45,6 +48,11 @@ const KEYS: &[&str] = &[
     "extract(dow FROM at)",
     "at IS NULL",
     "date_trunc('week', at)",
+    "meter",
+    "state",
+    "floor(volts)",
+    "(at AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Kolkata')::date",
+    "date_trunc('day', at AT TIME ZONE 'UTC', 'America/St_Johns')",
 ];
 const CALLS: &[&str] = &[
     "count(*)",
@@ -72,6 +80,17 @@ const CALLS: &[&str] = &[
     "count(DISTINCT meter)",
     "count(*) FILTER (WHERE meter > 9000)",
     "sum(volts) FILTER (WHERE at < '2025-01-03')",
+    "sum(CASE WHEN state = 'on' THEN 1 WHEN meter > 9000 THEN 2 END)",
+    "sum(CASE state WHEN 'fault' THEN kwh * 1.5 WHEN 'on' THEN -1 ELSE 0.25 END)",
+    "avg(CASE WHEN state <> 'off' THEN volts ELSE 0 END)",
+    "max(CASE WHEN meter % 2000 = 0 THEN kwh ELSE 0.5 END)",
+    "count(CASE WHEN state = 'on' THEN kwh END)",
+    "sum(coalesce(kwh, 0.00001))",
+    "sum(coalesce(volts, 0))",
+    "sum(kwh * meter)",
+    "sum(id * 0.5 - 7.25)",
+    "sum(id - kwh)",
+    "min(kwh::float8)",
 ];
 const CONDITIONS: &[&str] = &[
     "true",
@@ -86,6 +105,8 @@ const CONDITIONS: &[&str] = &[
     "state = 'on'",
     "extract(hour FROM at) < 6",
     "kwh >= 0",
+    "state <> 'fault'",
+    "volts > 230",
     "id >= 0",
     "meter = 5",
     "meter IN (SELECT nullif(i, 4) * 1000 FROM generate_series(3::bigint, 9) i)",
@@ -98,7 +119,7 @@ fn generate_query(random: &mut ChaCha8Rng) -> String {
     let [keys, calls] = [KEYS, CALLS].map(|items| choose_two(items).join(", "));
     let condition = choose_two(CONDITIONS).join(" AND ");
     match keys.as_str() {
-        "0, 0" | "meter, meter" | "state, state" => {
+        "0, 0" | "state, state" => {
             format!("SELECT {calls} FROM {{}} WHERE {condition}")
         }
         _ => format!(
@@ -118,7 +139,7 @@ async fn insert_rows(cluster: &TestCluster, first_id: u32) {
         "(SELECT i, nullif(i * 7 % 151, 52) * 1000 + i * 7 % 151 / 150 * 1000000000001 AS meter,
             CASE WHEN i % 500 > 0 THEN (i - CASE WHEN i % 50 = 1 THEN i * i % 40000 ELSE 0 END) / 50 * 5 END AS minute,
             nullif(i * i % 997, 4) / 1000.0 AS kwh, nullif(i % 101, 3)::float8 / 7 + 220 AS volts,
-            (ARRAY['on', 'off'])[i % 3] AS state, (i % 89 / 64.0 - 0.3)::real AS factor
+            CASE WHEN i % 211 = 0 THEN 'fault' ELSE (ARRAY['on', 'off'])[i % 3] END AS state, (i % 89 / 64.0 - 0.3)::real AS factor
         FROM generate_series({first_id}::bigint, {first_id} + {INSERTED_ROW_COUNT} - 1) i) r"
     );
     let statement = format!(
@@ -174,10 +195,17 @@ async fn sorted_segments_keep_every_answer_through_changes_failover_and_repair()
     let largest = parts.iter().max_by_key(|part| part.row_count()).unwrap();
     assert!(!largest.has_ascending_row_ids() && largest.deleted.is_none(), "{largest:?}");
     let PartRows::Segment(segment) = &largest.rows else { panic!("expected a segment") };
-    assert!(segment.has_ordered_blocks(2) && segment.get_summary().unwrap().rollups.len() == 4);
+    assert!(segment.has_ordered_blocks(2));
+    assert!(segment.get_summary().unwrap().rollups.iter().any(|rollup| rollup.remainder.is_some()));
     drop(node);
     compare_tables(&cluster, HOME, 150).await;
 
+    // A few deleted rows exclude their meters from a rollup, among them NULL. More exclude their periods.
+    for table in ["readings", "twin"] {
+        run_on_home(&cluster, &format!("DELETE FROM {table} WHERE id IN (29, 211, 40000, 60001)"))
+            .await;
+    }
+    compare_tables(&cluster, HOME, 40).await;
     change_rows(&cluster, 3).await;
     compare_tables(&cluster, HOME, 20).await;
     let error = cluster.run_sql(HOME, "INSERT INTO readings (id) VALUES (1051)").await.unwrap_err();

@@ -15,7 +15,6 @@ mod part_scanner;
 mod partials;
 mod pruning;
 mod ranges;
-mod semijoin_summaries;
 mod sizing;
 mod summaries;
 
@@ -28,8 +27,8 @@ pub(crate) use message_pass::MessagePass;
 use part_scanner::PartScan;
 pub(crate) use partials::aggregate_pipeline;
 pub(crate) use pruning::{PruningResult, decide_predicate, find_monotone_source};
-pub(crate) use semijoin_summaries::aggregate_semijoin;
 pub use sizing::{ScanSummary, measure_scan};
+pub(crate) use summaries::aggregate_semijoin;
 
 use crate::LocalContext;
 use crate::runtime_filter::{RuntimeFilter, prefers_reverse_scan, translate_filters};

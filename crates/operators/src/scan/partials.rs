@@ -131,7 +131,7 @@ fn merge_partials(
     merger.finish(sink).map(Some)
 }
 
-fn aggregate_parts<'a>(
+pub(super) fn aggregate_parts<'a>(
     scan: &PartScan<'_>,
     aggregation: &Aggregation,
     is_optional: bool,

@@ -1,66 +1,80 @@
 //! Cuts a segment into periods, and assigns the rows of each to groups.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use cutwise_encoding::{IntegerMapping, rank_integers, sort_dictionary};
-use cutwise_types::simd::find_min_max;
+use cutwise_types::calendar::CivilDate;
+use cutwise_types::simd::{extend_with_pairs, find_min_max};
 use cutwise_types::{Column, ColumnData};
 
-use super::Period;
+use super::{MIN_ROWS_PER_ENTRY, MIN_ROWS_PER_PERIOD, Period};
 
-/// The values of a key column, as codes in their order. NULL has the last code.
+/// Grouping counts the rows of every combination of codes in every period. It is not tried with more
+/// combinations than this for each row.
+const MAX_CODES_PER_ROW: usize = 4;
+
+/// The values of a key column, as codes. NULL has the last code.
 pub(super) struct KeyCodes {
     pub column_index: usize,
     pub code_count: usize,
     pub values: Column,
-    codes: Vec<i64>,
+    codes: Vec<u32>,
 }
 
 impl KeyCodes {
-    /// Returns `None` unless `values` are integers, Booleans or texts, with at most `max_count` codes.
+    /// Returns `None` unless `values` are texts or have a fixed width, with at most `max_count` codes.
+    /// Floats that are equal but distinguishable have different codes.
     pub fn new(column_index: usize, values: Column, max_count: usize) -> Option<Self> {
-        let (mut code_count, mut codes) = match &values.data {
+        let (mut code_count, codes) = match &values.data {
             ColumnData::Text { dictionary, codes } => {
                 let (texts, codes) = sort_dictionary(dictionary, codes, values.nulls.as_deref());
                 (texts.len(), codes)
             }
-            ColumnData::Integer(_) | ColumnData::Boolean(_) => {
+            _ => {
                 let (entries, codes) =
                     rank_integers(&IntegerMapping::map_column(&values)?.1, max_count)?;
                 (entries.len(), codes)
             }
-            _ => return None,
         };
+        let mut codes = Vec::from_iter(codes.into_iter().map(|code| code as u32));
         if let Some(nulls) = &values.nulls {
             let null_codes = codes.iter_mut().zip(nulls).filter(|(_, is_null)| **is_null);
-            null_codes.for_each(|(code, _)| *code = code_count as i64);
+            null_codes.for_each(|(code, _)| *code = code_count as u32);
             code_count += 1;
         }
         (code_count <= max_count).then_some(Self { column_index, code_count, values, codes })
     }
 }
 
+/// What the times of a period have in common.
+#[derive(Clone, Copy)]
+pub(super) enum Width {
+    /// In the unit of the time column.
+    Fixed(i64),
+    Month,
+    Unlimited,
+}
+
 pub(super) struct Times<'a> {
     pub values: &'a [i64],
     pub nulls: Option<&'a [bool]>,
+    pub units_per_day: i64,
 }
 
 impl Times<'_> {
-    /// Returns the runs of rows whose times are in one bucket of `width`, or all NULL. Without a
-    /// width, only NULL ends a run. Returns `None` if there are over `max_count`.
-    pub fn cut_runs(&self, width: Option<i64>, max_count: usize) -> Option<Vec<Range<usize>>> {
+    /// Returns the runs of rows whose times are in one bucket of `width`, or all NULL. Returns `None`
+    /// if they would be short on average.
+    fn cut_runs(&self, width: Width) -> Option<Vec<Range<usize>>> {
+        let max_count = (self.values.len() / MIN_ROWS_PER_PERIOD).max(32);
         let (mut runs, mut start) = (Vec::new(), 0);
         while start < self.values.len() {
-            let bucket = width.map_or(i64::MIN..=i64::MAX, |width| {
-                let (time, offset) = (self.values[start], self.values[start].rem_euclid(width));
-                time.saturating_sub(offset)..=time.saturating_add(width - 1 - offset)
-            });
+            let bucket = self.find_bucket(self.values[start], width);
             let is_null = |row: usize| self.nulls.is_some_and(|nulls| nulls[row]);
             let ends_run = |&row: &usize| match is_null(start) {
                 true => !is_null(row),
                 false => is_null(row) || !bucket.contains(&self.values[row]),
             };
-            let end = (start..self.values.len()).find(ends_run).unwrap_or(self.values.len());
+            let end = (start + 1..self.values.len()).find(ends_run).unwrap_or(self.values.len());
             runs.push(std::mem::replace(&mut start, end)..end);
             if runs.len() > max_count {
                 return None;
@@ -69,53 +83,126 @@ impl Times<'_> {
         Some(runs)
     }
 
+    fn find_bucket(&self, time: i64, width: Width) -> RangeInclusive<i64> {
+        let (offset, length) = match width {
+            Width::Fixed(length) => (time.rem_euclid(length), length),
+            Width::Month => {
+                // The clamp affects only infinite dates.
+                let days = time.div_euclid(self.units_per_day).clamp(-1 << 32, 1 << 32);
+                let date = CivilDate::from_days(days);
+                let offset =
+                    (date.day - 1) * self.units_per_day + time.rem_euclid(self.units_per_day);
+                (offset, date.count_days_in_month() * self.units_per_day)
+            }
+            Width::Unlimited => return i64::MIN..=i64::MAX,
+        };
+        time.saturating_sub(offset)..=time.saturating_add(length - 1 - offset)
+    }
+
     fn find_range(&self, rows: Range<usize>) -> Option<(i64, i64)> {
         let is_null = self.nulls.is_some_and(|nulls| nulls[rows.start]);
         find_min_max(&self.values[rows]).filter(|_| !is_null)
     }
 }
 
+#[derive(Default)]
 pub(super) struct Grouping {
     pub periods: Vec<Period>,
-    /// The group of each row that is in a period.
-    pub row_groups: Vec<u32>,
+    /// The group of each row that is in a period. The rows of the remainder have `u32::MAX`.
+    row_groups: Vec<u32>,
     /// One row of each group.
     pub sample_rows: Vec<u32>,
     pub row_counts: Vec<i64>,
+    /// The ascending rows of the periods that are in no group.
+    pub remainder_rows: Vec<u32>,
 }
 
 impl Grouping {
-    /// Each of `runs` becomes a period, whose groups are in the order of `keys`.
-    pub fn new(times: &Times<'_>, runs: Vec<Range<usize>>, keys: &[&KeyCodes]) -> Self {
-        let mut row_groups = vec![0; times.values.len()];
+    /// The groups of a period are in the order of `keys`. The rows of a group with under
+    /// `min_group_size` rows go to the remainder. Returns `None` unless the periods that have enough
+    /// rows for each entry cover most rows.
+    pub fn new(
+        times: &Times<'_>,
+        width: Width,
+        keys: &[&KeyCodes],
+        min_group_size: u32,
+    ) -> Option<Self> {
+        let (row_count, code_count) =
+            (times.values.len(), keys.iter().map(|key| key.code_count).product::<usize>());
+        let runs = times.cut_runs(width)?;
+        let max_key_count = keys.iter().map(|key| key.code_count).max().unwrap_or(0);
+        // A few late rows of another day have no period.
+        let runs = Vec::from_iter(runs.into_iter().filter(|run| run.len() >= max_key_count));
+        if runs.len().max(1) * code_count > MAX_CODES_PER_ROW * row_count {
+            return None;
+        }
+        let mut grouping = Self { row_groups: vec![0; row_count], ..Self::default() };
         for key in keys {
-            for (group, &code) in row_groups.iter_mut().zip(&key.codes) {
-                *group = *group * key.code_count as u32 + code as u32;
-            }
+            let (earlier, factor) =
+                (std::mem::take(&mut grouping.row_groups), key.code_count as u32);
+            let append_code = move |earlier: u32, code: u32| earlier * factor + code;
+            extend_with_pairs(&mut grouping.row_groups, &earlier, &key.codes, append_code);
         }
-        let code_count = keys.iter().map(|key| key.code_count).product();
-        let (mut periods, mut sample_rows, mut row_counts) = (Vec::new(), Vec::new(), Vec::new());
         for run in runs {
-            let (rows, first_group) = (run.start as u32..run.end as u32, sample_rows.len() as u32);
-            // The row count and the last row of each code.
-            let mut totals = vec![(0, 0); code_count];
-            for (&code, row) in row_groups[run.clone()].iter().zip(rows.clone()) {
-                totals[code as usize] = (totals[code as usize].0 + 1, row);
-            }
-            let add_group = |(row_count, row): (u32, u32)| {
-                let group = sample_rows.len() as u32;
-                if row_count > 0 {
-                    sample_rows.push(row);
-                    row_counts.push(row_count.into());
-                }
-                group
-            };
-            let code_groups = Vec::from_iter(totals.into_iter().map(add_group));
-            row_groups[run.clone()].iter_mut().for_each(|code| *code = code_groups[*code as usize]);
-            let groups = first_group..sample_rows.len() as u32;
-            periods.push(Period { rows, groups, times: times.find_range(run) });
+            grouping.add_period(times, run, code_count, min_group_size);
         }
-        Self { periods, row_groups, sample_rows, row_counts }
+        let covered_count: usize = grouping.periods.iter().map(|period| period.rows.len()).sum();
+        (4 * covered_count >= 3 * row_count).then_some(grouping)
+    }
+
+    /// The rows that a query reads instead of those of the periods.
+    pub fn count_entries(&self) -> usize {
+        self.sample_rows.len() + self.remainder_rows.len()
+    }
+
+    /// Replaces the codes of the rows of `run` with their groups, unless it has too many entries.
+    fn add_period(
+        &mut self,
+        times: &Times<'_>,
+        run: Range<usize>,
+        code_count: usize,
+        min_group_size: u32,
+    ) {
+        let rows = run.start as u32..run.end as u32;
+        // The row count and the last row of each code.
+        let mut totals = vec![(0, 0); code_count];
+        match &mut totals[..] {
+            [total] => *total = (rows.len() as u32, rows.start),
+            totals => {
+                for (&code, row) in self.row_groups[run.clone()].iter().zip(rows.clone()) {
+                    totals[code as usize] = (totals[code as usize].0 + 1, row);
+                }
+            }
+        }
+        let count_entries =
+            |&(count, _): &(u32, u32)| if count < min_group_size { count } else { 1 };
+        let entry_count: u32 = totals.iter().map(count_entries).sum();
+        if code_count > 1 && entry_count as usize * MIN_ROWS_PER_ENTRY > run.len() {
+            return;
+        }
+        let (first_group, first_remainder_row) =
+            (self.sample_rows.len() as u32, self.remainder_rows.len() as u32);
+        let add_group = |(row_count, row): (u32, u32)| {
+            if row_count < min_group_size {
+                return u32::MAX;
+            }
+            self.sample_rows.push(row);
+            self.row_counts.push(row_count.into());
+            self.sample_rows.len() as u32 - 1
+        };
+        let code_groups = Vec::from_iter(totals.into_iter().map(add_group));
+        for (code, row) in self.row_groups[run.clone()].iter_mut().zip(rows.clone()) {
+            *code = code_groups[*code as usize];
+            if *code == u32::MAX {
+                self.remainder_rows.push(row);
+            }
+        }
+        self.periods.push(Period {
+            rows,
+            groups: first_group..self.sample_rows.len() as u32,
+            remainder_rows: first_remainder_row..self.remainder_rows.len() as u32,
+            times: times.find_range(run),
+        });
     }
 
     /// Applies `add` to the state of its group for each of `values` that is not NULL.
@@ -126,22 +213,28 @@ impl Grouping {
         initial: State,
         add: impl Fn(&mut State, Value),
     ) -> Vec<State> {
-        let mut states = vec![initial; self.sample_rows.len()];
+        // The last state gets the remainder and the NULLs.
+        let group_count = self.sample_rows.len();
+        let mut states = vec![initial; group_count + 1];
         for period in &self.periods {
             let rows = period.rows.start as usize..period.rows.end as usize;
-            let pairs = self.row_groups[rows.clone()].iter().zip(&values[rows.clone()]);
+            let groups = self.row_groups[rows.clone()].iter();
+            let groups = groups.map(|&group| group_count.min(group as usize));
+            let pairs = groups.zip(&values[rows.clone()]);
             match nulls {
-                None if period.groups.len() == 1 => {
+                None if period.groups.len() == 1 && period.remainder_rows.is_empty() => {
                     // A local state stays in registers.
                     let mut state = states[period.groups.start as usize].clone();
                     values[rows].iter().for_each(|&value| add(&mut state, value));
                     states[period.groups.start as usize] = state;
                 }
-                None => pairs.for_each(|(&group, &value)| add(&mut states[group as usize], value)),
-                Some(nulls) => (pairs.zip(&nulls[rows]).filter(|(_, is_null)| !**is_null))
-                    .for_each(|((&group, &value), _)| add(&mut states[group as usize], value)),
+                None => pairs.for_each(|(group, &value)| add(&mut states[group], value)),
+                Some(nulls) => pairs.zip(&nulls[rows]).for_each(|((group, &value), &is_null)| {
+                    add(&mut states[if is_null { group_count } else { group }], value)
+                }),
             }
         }
+        states.truncate(group_count);
         states
     }
 }

@@ -2,9 +2,11 @@
 //!
 //! A summary has a few *rollups*. Each cuts the segment into *periods*, which are consecutive rows, and
 //! groups each period by some key columns. Its groups are themselves stored as a segment, so they are
-//! scanned like any rows. journal/stored-summaries.md has the measurements.
+//! scanned like any rows. The rows of groups that would be tiny are copied to its *remainder* instead.
+//! journal/stored-summaries.md has the measurements.
 
 mod builder;
+mod choice;
 mod grouping;
 mod statistics;
 
@@ -16,14 +18,32 @@ use cutwise_disk::FileReader;
 use cutwise_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-pub use self::builder::{MAX_CATEGORY_COUNT, MIN_ROWS_PER_COMBINED_GROUP, MIN_ROWS_PER_KEY};
 use crate::file_slice::FileSlice;
 use crate::{Segment, SegmentId};
 
 /// A smaller segment is scanned in a fraction of a millisecond, and will probably be merged.
 pub const MIN_SUMMARIZED_ROW_COUNT: usize = 1 << 15;
+/// The average period has at least this many rows.
+pub const MIN_ROWS_PER_PERIOD: usize = 1024;
+/// A period is scanned if it has fewer rows for each *entry*, which is a group or a row of the remainder.
+pub const MIN_ROWS_PER_ENTRY: usize = 8;
+/// The daily rollup of the main key also has the categories if that leaves this many rows for each entry.
+pub const MIN_ROWS_PER_DAILY_ENTRY: usize = 12;
+/// Periods under a day, and histograms, must leave this many rows for each group.
+pub const MIN_ROWS_PER_SHORT_GROUP: usize = 128;
+/// In a rollup of the main key with categories, the rows of a smaller group take less space than its
+/// statistics, and go to the remainder.
+pub const MIN_GROUP_SIZE: u32 = 5;
+/// A column with fewer rows for each value is no key.
+pub const MIN_ROWS_PER_KEY: usize = 24;
+/// The *categories* are the columns with the fewest values, up to this many combinations.
+pub const MAX_CATEGORY_COUNT: usize = 256;
+/// A column of decimals or floats with at most this many values gets a histogram.
+pub const MAX_HISTOGRAM_VALUE_COUNT: usize = 4096;
+/// Reading a group costs about as much as scanning this many rows.
+pub const ROWS_PER_GROUP_COST: usize = 3;
 
-const HEADER: &[u8; 5] = b"CWSM\x01";
+const HEADER: &[u8; 5] = b"CWSM\x02";
 /// The footer's length and its CRC-32.
 const TRAILER_BYTES: usize = 8;
 
@@ -37,6 +57,14 @@ pub struct Rollup {
     pub layout: RollupLayout,
     /// Its first columns are the keys.
     pub groups: Segment,
+    /// Has all columns of the rows that are in a period but in no group.
+    pub remainder: Option<Segment>,
+}
+
+struct EncodedRollup {
+    layout: RollupLayout,
+    groups: Bytes,
+    remainder: Option<Bytes>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +80,7 @@ pub struct RollupLayout {
 pub struct Period {
     pub rows: Range<u32>,
     pub groups: Range<u32>,
+    pub remainder_rows: Range<u32>,
     /// The least and the greatest time, or `None` if all are NULL. Otherwise none is.
     pub times: Option<(i64, i64)>,
 }
@@ -80,8 +109,8 @@ pub struct StoredStatistic {
 struct Footer {
     segment: SegmentId,
     time_column: usize,
-    /// With the bytes of each rollup's groups.
-    rollups: Vec<(RollupLayout, Range<usize>)>,
+    /// With the bytes of each rollup's groups and remainder.
+    rollups: Vec<(RollupLayout, Range<usize>, Option<Range<usize>>)>,
 }
 
 impl RollupLayout {
@@ -107,9 +136,11 @@ impl Summary {
         let footer = footer
             .filter(|footer| is_intact && footer.segment == segment.id())
             .ok_or_else(create_error)?;
-        let open_rollup = |(layout, range)| {
-            let groups = Segment::open_file(Arc::new(FileSlice { file: file.clone(), range }))?;
-            Ok(Rollup { layout, groups })
+        let open_slice =
+            |range| Segment::open_file(Arc::new(FileSlice { file: file.clone(), range }));
+        let open_rollup = |(layout, groups, remainder): (_, _, Option<_>)| {
+            let remainder = remainder.map(open_slice).transpose()?;
+            Ok(Rollup { layout, groups: open_slice(groups)?, remainder })
         };
         let rollups = footer.rollups.into_iter().map(open_rollup).collect::<Result<_>>()?;
         Ok(Self { time_column: footer.time_column, rollups })
@@ -117,21 +148,35 @@ impl Summary {
 
     /// Checks every byte. Otherwise each block is checked when it is read.
     pub fn verify(&self) -> Result<()> {
-        self.rollups.iter().try_for_each(|rollup| rollup.groups.verify())
+        self.list_segments().try_for_each(Segment::verify)
+    }
+
+    /// Whether a read has found a damaged block.
+    pub fn is_corrupted(&self) -> bool {
+        self.list_segments().any(Segment::is_corrupted)
+    }
+
+    fn list_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.rollups.iter().flat_map(|rollup| [&rollup.groups].into_iter().chain(&rollup.remainder))
     }
 
     fn encode_file(
         segment: &Segment,
         time_column: usize,
-        mut rollups: Vec<(RollupLayout, Bytes)>,
+        mut rollups: Vec<EncodedRollup>,
     ) -> Bytes {
-        rollups.sort_by_key(|(layout, _)| layout.periods.last().map(|period| period.groups.end));
+        rollups.sort_by_key(|rollup| {
+            rollup.layout.periods.last().map(|period| period.groups.end + period.remainder_rows.end)
+        });
         let mut output = HEADER.to_vec();
-        let append_groups = |(layout, bytes): (RollupLayout, Bytes)| {
+        let mut append_bytes = |bytes: Bytes| {
             output.extend_from_slice(&bytes);
-            (layout, output.len() - bytes.len()..output.len())
+            output.len() - bytes.len()..output.len()
         };
-        let rollups = rollups.into_iter().map(append_groups).collect();
+        let append_rollup = |EncodedRollup { layout, groups, remainder }| {
+            (layout, append_bytes(groups), remainder.map(&mut append_bytes))
+        };
+        let rollups = rollups.into_iter().map(append_rollup).collect();
         let footer = Footer { segment: segment.id(), time_column, rollups };
         let footer = postcard::to_stdvec(&footer).expect("a footer has known lengths");
         output.extend_from_slice(&footer);

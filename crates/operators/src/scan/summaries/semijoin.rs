@@ -4,14 +4,14 @@ use cutwise_algebra::{Aggregate, JoinKind, Plan};
 use cutwise_expression::Expr;
 use cutwise_types::{Batch, Result};
 
-use super::part_scanner::PartScan;
-use super::partials::{list_positions, split_aggregation};
-use super::summaries::{aggregate_summaries, has_usable_summary};
-use super::{ScanPipeline, list_columns};
+use super::{aggregate_summaries, has_usable_summary};
 use crate::LocalContext;
 use crate::aggregate::{Aggregation, Aggregator};
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, find_source_column};
+use crate::scan::part_scanner::PartScan;
+use crate::scan::partials::{list_positions, split_aggregation};
+use crate::scan::{ScanPipeline, list_columns};
 use crate::stream::{Flow, Input, Sink};
 
 /// More keys are left to a join, which reserves memory and can spill.
