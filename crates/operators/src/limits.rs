@@ -20,6 +20,10 @@ pub struct OperatorLimits {
     pub(crate) min_ordered_row_count: usize,
     /// An operator that uses the time order is abandoned when it holds more rows, keys or groups.
     pub(crate) ordered_state_row_count: usize,
+    /// A scan of fewer rows is not aggregated on its codes.
+    pub(crate) min_coded_row_count: usize,
+    /// The most combinations of keys that such an aggregate holds at once.
+    pub(crate) coded_cell_count: usize,
     /// The fewest rows that are worth a slice of an aggregate.
     pub(crate) slice_row_count: usize,
     /// The threads for which an aggregate is sliced, or `None` for one more than the idle cores.
@@ -38,6 +42,8 @@ impl OperatorLimits {
             resident_bytes: memory_bytes / 2,
             min_ordered_row_count: 1 << 16,
             ordered_state_row_count: 1 << 23,
+            min_coded_row_count: 1 << 17,
+            coded_cell_count: 1 << 21,
             slice_row_count: 1 << 19,
             thread_count: None,
         }
@@ -64,6 +70,12 @@ impl OperatorLimits {
             resident_bytes: 0,
             ..self
         }
+    }
+
+    /// Aggregates a scan of any size on its codes, in at most `cell_count` cells. Only tests should
+    /// call it.
+    pub fn force_codes(self, cell_count: usize) -> Self {
+        Self { min_coded_row_count: 0, coded_cell_count: cell_count, ..self }
     }
 
     /// Makes every operator use the time order of any input, and give that up beyond

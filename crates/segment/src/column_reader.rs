@@ -8,7 +8,7 @@ use cutwise_encoding::{IntegerMapping, LazyTexts, decode_batch};
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Column, ColumnData, Error, Result, Value};
 
-use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
+use crate::layout::{BlockLayout, ColumnFormat, ColumnLayout, Dictionary};
 use crate::packing::{Packing, unpack_integers, unpack_selected_integers};
 use crate::scan_dictionary::{DictionaryId, MIN_COMMON_ENTRY_COUNT};
 use crate::stored_dictionary::StoredDictionary;
@@ -226,13 +226,24 @@ pub(crate) fn read_packed_block(
     block_index: usize,
 ) -> Result<PackedBlock> {
     let block = &layout.blocks[block_index];
-    let (mut bytes, row_count) = (block.extent.read(segment)?, block.zone.row_count as usize);
-    let bitmap_length = if block.zone.null_count == 0 { 0 } else { row_count.div_ceil(8) };
-    let packing =
-        block.packing.filter(|_| bitmap_length <= bytes.len()).ok_or_else(create_format_error)?;
-    let nulls =
-        (bitmap_length > 0).then(|| expand_bitmap(&bytes.split_to(bitmap_length), row_count));
+    let ((bitmap, bytes), row_count) =
+        (block.read_with_bitmap(segment)?, block.zone.row_count as usize);
+    let packing = block.packing.ok_or_else(create_format_error)?;
+    let nulls = (!bitmap.is_empty()).then(|| expand_bitmap(&bitmap, row_count));
     Ok(PackedBlock { packing, bytes, row_count, nulls })
+}
+
+impl BlockLayout {
+    /// Returns the bitmap of the NULLs, which is empty if there are none, and the packed integers.
+    pub(crate) fn read_with_bitmap(&self, segment: &Segment) -> Result<(Bytes, Bytes)> {
+        let mut bytes = self.extent.read(segment)?;
+        let length =
+            if self.zone.null_count == 0 { 0 } else { self.zone.row_count.div_ceil(8) as usize };
+        if length > bytes.len() {
+            return Err(create_format_error());
+        }
+        Ok((bytes.split_to(length), bytes))
+    }
 }
 
 fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {

@@ -4,6 +4,7 @@
 
 mod builder;
 mod code_filter;
+mod codes;
 mod column_reader;
 mod column_writer;
 mod digest;
@@ -29,6 +30,7 @@ mod zone;
 
 pub use builder::SegmentBuilder;
 pub use code_filter::{CodeFilter, CodedColumn};
+pub use codes::{CodeDictionary, CodeReader};
 pub use column_reader::ColumnReader;
 pub use column_writer::MAX_TEXT_DICTIONARY_LENGTH;
 pub use digest::{DigestCache, PrefixVersion, RowDigest};

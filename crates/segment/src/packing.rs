@@ -141,9 +141,8 @@ pub(crate) fn unpack_integers<T: Copy>(
         }
         Packing::Bits { .. } | Packing::WideBits { .. } => {}
         Packing::Runs => {
-            for &[value @ .., low, high] in bytes.as_chunks::<RUN_BYTES>().0 {
-                let end = values.len() + usize::from(u16::from_le_bytes([low, high]));
-                values.resize(end.min(row_count + 1), convert(i64::from_le_bytes(value)));
+            for (value, length) in iterate_runs(bytes) {
+                values.resize((values.len() + length).min(row_count + 1), convert(value));
             }
         }
         Packing::Plain => {
@@ -159,6 +158,13 @@ pub(crate) fn unpack_integers<T: Copy>(
         )));
     }
     Ok(values)
+}
+
+/// Returns the value and the length of each run of [`Packing::Runs`].
+pub(crate) fn iterate_runs(bytes: &[u8]) -> impl Iterator<Item = (i64, usize)> {
+    bytes.as_chunks::<RUN_BYTES>().0.iter().map(|&[value @ .., low, high]| {
+        (i64::from_le_bytes(value), u16::from_le_bytes([low, high]).into())
+    })
 }
 
 /// Decodes the integers at the ascending `rows`, and only the groups that have one if it can.

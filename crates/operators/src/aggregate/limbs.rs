@@ -246,7 +246,7 @@ fn take_limb(value: &mut f64, offset: f64) -> i64 {
 }
 
 /// Returns the limb with `limb_exponent` of a finite `value`.
-pub(super) fn extract_limb(value: &ExactFloat, limb_exponent: i32) -> i64 {
+pub(crate) fn extract_limb(value: &ExactFloat, limb_exponent: i32) -> i64 {
     let Some((mantissa, exponent)) = value.get_parts() else { return 0 };
     let (sign, words) = mantissa.as_sign_words();
     let (position, word_bits) = (limb_exponent - exponent, Word::BITS as i32);

@@ -25,16 +25,21 @@ use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Ranking};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{Batch, DataType, Result};
 pub(crate) use exact_sum::ExactSum;
+pub(crate) use limbs::extract_limb;
 pub(crate) use list::ListFold;
 pub(crate) use ordered::{GroupFold, is_percentile, list_inputs};
+pub(crate) use row_mask::{is_cheap_and_total, mask_failing_rows};
 pub(crate) use states::GroupStates;
+pub(crate) use words::AlignedWords;
 
 use crate::LocalContext;
 use crate::join::select_nearest;
 use crate::ordered::{Outcome, aggregate_in_order, skip_emitted_rows};
 use crate::parallel::stream_in_slices;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
-use crate::scan::{MessagePass, ScanPipeline, aggregate_pipeline, aggregate_semijoin};
+use crate::scan::{
+    MessagePass, ScanPipeline, aggregate_coded_join, aggregate_pipeline, aggregate_semijoin,
+};
 use crate::stream::{Flow, Input, Producer, Sink, emit_batch, try_continue};
 
 /// What an `Aggregate` computes, without its input and its output ids.
@@ -128,6 +133,11 @@ pub(crate) fn stream_aggregate(
     }
     if matches!(input, Input::Plan(_))
         && let Some(flow) = aggregate_semijoin(aggregate, context, sink)?
+    {
+        return Ok(flow);
+    }
+    if matches!(input, Input::Plan(_))
+        && let Some(flow) = aggregate_coded_join(aggregate, context, &input_filters, sink)?
     {
         return Ok(flow);
     }

@@ -29,7 +29,7 @@ pub(super) fn list_remaining_rows(is_skipped: &[bool]) -> Vec<u32> {
 
 /// Marks the rows that `is_skipped` marks, and those for which `predicate` is not true. Only the
 /// others can raise an error.
-pub(super) fn mask_failing_rows(
+pub(crate) fn mask_failing_rows(
     predicate: &Expr,
     columns: &[ColumnId],
     chunk: &Batch,
@@ -63,7 +63,7 @@ pub(super) fn should_mask<'a>(
         && arguments.all(is_cheap_and_total)
 }
 
-fn is_cheap_and_total(expr: &Expr) -> bool {
+pub(crate) fn is_cheap_and_total(expr: &Expr) -> bool {
     use Function::{Add, Cast, Multiply, Negate, Subtract};
     let Some((function, arguments)) = expr.as_call() else { return true };
     let is_exact_product = function == Multiply && *expr.get_type() == DataType::ExactFloat;

@@ -38,17 +38,17 @@ const WORDS_PER_LINE: usize = 8;
 
 /// Whole cache lines of words.
 #[derive(Default)]
-struct AlignedWords(Vec<Aligned<[i64; WORDS_PER_LINE]>>);
+pub(crate) struct AlignedWords(Vec<Aligned<[i64; WORDS_PER_LINE]>>);
 
 impl AlignedWords {
-    fn create_zeros(word_count: usize) -> Self {
+    pub fn create_zeros(word_count: usize) -> Self {
         let mut words = Self::default();
         words.resize(word_count);
         words
     }
 
     /// Rounds `word_count` up to whole lines. New words are zero.
-    fn resize(&mut self, word_count: usize) {
+    pub fn resize(&mut self, word_count: usize) {
         self.0.resize(word_count.div_ceil(WORDS_PER_LINE), Aligned([0; WORDS_PER_LINE]));
     }
 }

@@ -16,7 +16,7 @@ use crate::aggregate::{GroupStates, filter_groups};
 use crate::keys::KeyTable;
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
-use crate::scan::ScanPipeline;
+use crate::scan::{ScanPipeline, may_join_on_codes};
 use crate::stream::{CHUNK_ROW_COUNT, Flow, Input, Sink};
 
 /// A scan with more rows for each group is left to the partial aggregates of its segments.
@@ -122,7 +122,8 @@ fn estimate_group_count(
         .saturating_mul(bucket_count)
         .min(row_count);
     let has_partials = aggregate.calls.iter().all(|(_, call)| call.is_mergeable())
-        && ScanPipeline::from_plan(input, context).is_some();
+        && ScanPipeline::from_plan(input, context).is_some()
+        || may_join_on_codes(aggregate, context);
     let min_group_count = context.resources.limits.min_ordered_row_count as u64;
     let is_worthwhile = min_group_count == 0
         || bucket_count > 1

@@ -5,6 +5,7 @@
 
 mod cache;
 mod code_filters;
+mod coded;
 mod dense_key;
 mod grouped_scan;
 mod key_encoder;
@@ -19,6 +20,7 @@ mod sizing;
 mod summaries;
 
 pub use cache::{CacheStatistics, PartialCache};
+pub(crate) use coded::{aggregate_coded_join, may_join_on_codes};
 use cutwise_algebra::{Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{BLOCK_ROW_COUNT, Part};

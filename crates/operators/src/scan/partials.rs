@@ -18,9 +18,10 @@ use cutwise_expression::{ColumnId, Expr, Field, evaluate_predicate};
 use cutwise_segment::{
     BLOCK_ROW_COUNT, MIN_PARTIAL_ROWS_PER_GROUP, Part, SEGMENT_ROW_COUNT, Segment,
 };
-use cutwise_types::{DataType, Result};
+use cutwise_types::{DataType, Error, Result};
 
 use super::cache::{Partial, PartialDefinition, PartialKey};
+use super::coded::{CodedAggregator, CodedPlan, aggregate_codes};
 use super::grouped_scan::GroupedScan;
 use super::part_scanner::{PartScan, get_segment};
 use super::pruning::find_monotone_source;
@@ -36,6 +37,9 @@ use crate::stream::{Flow, Sink, emit_batch};
 const MIN_ROWS_PER_EXTENDED_GROUP: usize = 24;
 /// An exact sum of doubles costs as much to output and to merge as fifty rows do to add.
 const MIN_ROWS_PER_FLOAT_SUM: usize = 256;
+/// Merging a group costs about as much as aggregating half this many rows on their codes.
+const MIN_CODED_ROWS_PER_GROUP: usize = 32;
+const MAX_CODED_PLAN_COUNT: usize = 3;
 /// A missing partial is not computed if a scan would read under one in this many blocks.
 const SELECTIVE_SCAN_RATIO: usize = 4;
 
@@ -104,9 +108,10 @@ fn merge_partials(
     // The partial of an unfiltered fragment of one segment is already the result.
     let needs_merge =
         parts.len() > 1 || !scan.conjuncts.is_empty() || partial_aggregation != *aggregation;
-    for part in parts {
+    let mut coded_plans = CodedPlans::default();
+    for (index, part) in parts.iter().enumerate() {
         scan.context.check_cancellation()?;
-        match find_partial(scan, &partial_aggregation, part)? {
+        match find_partial(scan, &partial_aggregation, &parts[index..], &mut coded_plans)? {
             Some(Partial::Groups(groups)) if needs_merge => {
                 merged_row_count += part.row_count();
                 merger.add_chunk(&partial_columns, &groups)?;
@@ -138,7 +143,24 @@ pub(super) fn aggregate_parts<'a>(
     parts: impl IntoIterator<Item = &'a Part>,
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
-    let grouped = GroupedScan::new(scan, aggregation, parts.into_iter().collect());
+    let parts = Vec::from_iter(parts);
+    let aggregate_others = &mut |partial: &Aggregation, parts: &[Part], sink: &mut Sink<'_>| {
+        aggregate_values(scan, partial, true, parts.iter().collect(), sink)
+    };
+    match aggregate_codes(scan, aggregation, &parts, None, aggregate_others, sink)? {
+        Some(flow) => Ok(flow),
+        None => aggregate_values(scan, aggregation, is_optional, parts, sink),
+    }
+}
+
+fn aggregate_values(
+    scan: &PartScan<'_>,
+    aggregation: &Aggregation,
+    is_optional: bool,
+    parts: Vec<&Part>,
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    let grouped = GroupedScan::new(scan, aggregation, parts);
     let scan_parts = |sink: &mut Sink<'_>| grouped.stream_rows(sink);
     let sink = &mut |groups| sink(grouped.restore_keys(groups));
     aggregate_rows(
@@ -177,13 +199,18 @@ fn get_large_segment(part: &Part) -> Option<&Segment> {
     })
 }
 
-/// Returns `aggregation` over the rows of `part` that `scan` selects, or `None` if the part should
-/// be scanned instead.
+/// The plans for the latest definitions of partials. Most segments of a scan have the same.
+type CodedPlans = Vec<(Arc<PartialDefinition>, Option<CodedPlan>)>;
+
+/// Returns `aggregation` over the rows of the first of `parts` that `scan` selects, or `None` if that
+/// part should be scanned instead.
 fn find_partial(
     scan: &PartScan<'_>,
     aggregation: &Aggregation,
-    part: &Part,
+    parts: &[Part],
+    coded_plans: &mut CodedPlans,
 ) -> Result<Option<Partial>> {
+    let part = &parts[0];
     let Some(segment) = get_large_segment(part) else { return Ok(None) };
     let Some(plan) = scan
         .simplify_conjuncts(&|id| segment.get_zone(id.0 as usize))
@@ -198,7 +225,7 @@ fn find_partial(
     {
         return Ok(None);
     }
-    let compute = || compute_partial(&key.definition, part, scan.context);
+    let compute = || compute_partial(&key.definition, parts, coded_plans, scan.context);
     let Partial::Groups(groups) = cache.get_or_compute(&key, compute)? else {
         return Ok(Some(Partial::Unusable));
     };
@@ -216,33 +243,57 @@ fn find_partial(
     Ok(Some(Partial::Groups(groups.select_columns(&columns).take(&rows))))
 }
 
+/// Computes the partial of the first of `parts`. The later ones will probably need it too.
 fn compute_partial(
-    definition: &PartialDefinition,
-    part: &Part,
+    definition: &Arc<PartialDefinition>,
+    parts: &[Part],
+    coded_plans: &mut CodedPlans,
     context: &LocalContext,
 ) -> Result<Partial> {
+    let (aggregation, part) = (&definition.aggregation, &parts[0]);
     let conjuncts: Vec<&Expr> = definition.conjuncts.iter().collect();
     let scan = PartScan { conjuncts: &conjuncts, filters: &[], columns: &[], context };
-    let grouped = GroupedScan::new(&scan, &definition.aggregation, vec![part]);
-    let mut aggregator = Aggregator::new(&grouped.aggregation, context);
-    let column_count = definition.aggregation.keys.len() + definition.aggregation.calls.len();
-    let float_sums =
-        definition.aggregation.calls.iter().filter(|call| call.data_type == DataType::ExactFloat);
-    let min_rows_per_group =
-        MIN_PARTIAL_ROWS_PER_GROUP.max(MIN_ROWS_PER_FLOAT_SUM * float_sums.count());
-    let outcome = grouped.stream_rows(&mut |chunk| {
-        aggregator.add_chunk(&grouped.columns, &chunk)?;
-        let is_too_large = aggregator
-            .count_groups()
-            .is_none_or(|count| count * min_rows_per_group > part.row_count());
-        Ok(if is_too_large { Flow::Break(()) } else { Flow::Continue(()) })
-    });
-    let collect_groups =
-        || collect_rows(column_count, context, |sink: &mut Sink<'_>| aggregator.finish(sink));
-    match outcome.and_then(|flow| flow.is_continue().then(collect_groups).transpose()) {
-        Ok(groups) => Ok(groups.map_or(Partial::Unusable, |(groups, _)| {
-            Partial::Groups(grouped.restore_keys(groups))
-        })),
+    let index = coded_plans.iter().position(|(other, _)| other == definition);
+    let entry = match index {
+        Some(index) => coded_plans.remove(index),
+        None => {
+            let parts =
+                Vec::from_iter(parts.iter().filter(|part| get_large_segment(part).is_some()));
+            (definition.clone(), CodedPlan::new(&scan, aggregation, &parts, None)?)
+        }
+    };
+    coded_plans.truncate(MAX_CODED_PLAN_COUNT - 1);
+    coded_plans.insert(0, entry);
+    let float_sums = aggregation.calls.iter().filter(|call| call.data_type == DataType::ExactFloat);
+    let max_group_count = part.row_count()
+        / MIN_PARTIAL_ROWS_PER_GROUP.max(MIN_ROWS_PER_FLOAT_SUM * float_sums.count());
+    let compute_groups = || {
+        if let (_, Some(plan)) = &coded_plans[0]
+            && let mut aggregator = CodedAggregator::new(plan, context)
+            && aggregator.add_part(part)? == part.row_count()
+        {
+            let max_group_count = max_group_count.min(part.row_count() / MIN_CODED_ROWS_PER_GROUP);
+            return Ok(Some(aggregator.take_groups()?)
+                .filter(|groups| groups.row_count <= max_group_count));
+        }
+        let grouped = GroupedScan::new(&scan, aggregation, vec![part]);
+        let mut aggregator = Aggregator::new(&grouped.aggregation, context);
+        let flow = grouped.stream_rows(&mut |chunk| {
+            aggregator.add_chunk(&grouped.columns, &chunk)?;
+            let is_too_large =
+                aggregator.count_groups().is_none_or(|count| count > max_group_count);
+            Ok(if is_too_large { Flow::Break(()) } else { Flow::Continue(()) })
+        })?;
+        if flow.is_break() {
+            return Ok(None);
+        }
+        let column_count = aggregation.keys.len() + aggregation.calls.len();
+        let (groups, _) =
+            collect_rows(column_count, context, |sink: &mut Sink<'_>| aggregator.finish(sink))?;
+        Ok::<_, Error>(Some(grouped.restore_keys(groups)))
+    };
+    match compute_groups() {
+        Ok(groups) => Ok(groups.map_or(Partial::Unusable, Partial::Groups)),
         // A data exception may come from a row that the query's other conjuncts exclude.
         Err(error) if error.state.as_str().starts_with("22") => Ok(Partial::Unusable),
         Err(error) => Err(error),

@@ -1,7 +1,9 @@
 //! Random plans give the reference's rows, and the same representations in any storage order.
 
+use std::sync::Arc;
+
 use cutwise_algebra::Plan;
-use cutwise_operators::{LocalContext, Relation, apply_operator, execute_local};
+use cutwise_operators::{LocalContext, PartialCache, Relation, apply_operator, execute_local};
 use cutwise_types::{Result, SqlState, TableId, Value, compare_rows};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -84,6 +86,16 @@ pub fn check_plan(plan: &Plan, contexts: &[LocalContext; 2], seed: u64) -> usize
         to_rows(execute_local(plan, &ordered_context)) == actual,
         "seed {seed}: depends on the use of time order:\n{plan}"
     );
+    for (index, cell_count) in [(0, 1 << 16), (1, 1 << 16), (seed as usize % 2, 40)] {
+        let mut context = contexts[index].clone();
+        context.resources.limits = context.resources.limits.force_codes(cell_count);
+        // A cached partial of an earlier run would hide the codes.
+        context.resources.cache = Arc::new(PartialCache::new(index << 20));
+        assert!(
+            to_rows(execute_local(plan, &context)) == actual,
+            "seed {seed}: depends on the use of codes:\n{plan}"
+        );
+    }
     for mut context in [contexts[0].clone(), spilling_context, ordered_context] {
         context.resources.limits = context.resources.limits.force_slicing(3);
         assert!(

@@ -129,7 +129,7 @@ impl Generator {
         self.choose_item(&[Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual])
     }
 
-    fn generate_predicate(&mut self, fields: &[Field]) -> Expr {
+    pub fn generate_predicate(&mut self, fields: &[Field]) -> Expr {
         let operand = self.generate_operand(fields);
         let literals = [(); 2].map(|()| {
             Expr::literal(self.generate_value(operand.get_type()), operand.get_type().clone())

@@ -1,4 +1,5 @@
 mod code_filters;
+mod codes;
 mod differential;
 mod exact_sums;
 mod generator;
