@@ -168,6 +168,19 @@ pub fn take_indexes<T: Clone>(values: &[T], indexes: &[u32]) -> Vec<T> {
     indexes.iter().map(|&index| unsafe { values.get_unchecked(index as usize) }.clone()).collect()
 }
 
+/// Starts loading `values[index]` into the cache. `index` may be out of bounds.
+#[inline(always)]
+pub fn prefetch_value<T>(values: &[T], index: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch does not access its address, and every x86-64 processor has the instruction.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().wrapping_add(index).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (values, index);
+}
+
 /// Whether `predicate` holds for any value. It has no early exit.
 #[inline]
 pub fn test_any<T: Copy>(values: &[T], predicate: impl Fn(T) -> bool) -> bool {

@@ -113,7 +113,9 @@ fn estimate_group_count(
 ) -> Option<u64> {
     let (input, key): (&Plan, _) = (&aggregate.input, &aggregate.group_by[time_index].1);
     let bucket_count =
-        find_time_column(key).and_then(|time| source.summary.count_buckets(key, time)).unwrap_or(1);
+        find_time_column(key).and_then(|time| source.summary.count_buckets(key, time));
+    let bucket_count =
+        bucket_count.unwrap_or(1).min(estimate_distinct_count(input, [key], context));
     let other_keys = list_other_keys(aggregate, time_index).filter(|other| {
         find_time_column(other).is_none_or(|time| Some(time) != find_time_column(key))
     });

@@ -62,7 +62,7 @@ impl OrderSummary {
         let step = end.checked_sub(start)?.div_euclid(SUBDIVISION_COUNT).max(1);
         let gap_count = count_images((start..end).step_by(step as usize).collect())?;
         Some(if gap_count > 2 && times.len() == self.sample_times.len() {
-            count * gap_count
+            count * (gap_count - 1)
         } else {
             count
         })

@@ -89,7 +89,8 @@ fn list_calls(fields: &[Field]) -> Vec<AggregateCall> {
         (decimal, NUMERIC),
     ];
     let mut calls = vec![AggregateCall::count_rows(); 4];
-    calls.extend(summands.map(|(value, data_type)| AggregateCall::new(Sum, vec![value], data_type)));
+    calls
+        .extend(summands.map(|(value, data_type)| AggregateCall::new(Sum, vec![value], data_type)));
     for column in &columns {
         calls.push(AggregateCall::new(Count, vec![column.clone()], DataType::BigInt));
         calls.extend([Min, Max].map(|function| {
@@ -108,12 +109,15 @@ fn generate_plan(generator: &mut Generator) -> Plan {
         let dimension = generator.generate_scan(TableId(1));
         let [left, right] = [&input, &dimension].map(|plan| plan.get_fields()[1].to_expr());
         let kind = if generator.rng.random_bool(0.8) { JoinKind::Inner } else { JoinKind::Semi };
-        input = input.join(kind, dimension, vec![JoinKey { left, right, nulls_equal: false }], None);
+        input =
+            input.join(kind, dimension, vec![JoinKey { left, right, nulls_equal: false }], None);
     }
     let fields = input.get_fields();
-    let (key_count, call_count) = (generator.rng.random_range(0..3), generator.rng.random_range(1..8));
+    let (key_count, call_count) =
+        (generator.rng.random_range(0..3), generator.rng.random_range(1..8));
     let keys = Vec::from_iter(list_keys(&fields).sample(&mut generator.rng, key_count).cloned());
-    let mut calls = Vec::from_iter(list_calls(&fields).sample(&mut generator.rng, call_count).cloned());
+    let mut calls =
+        Vec::from_iter(list_calls(&fields).sample(&mut generator.rng, call_count).cloned());
     for call in &mut calls {
         call.filter = generator.rng.random_bool(0.3).then(|| generator.generate_predicate(&fields));
     }
@@ -126,9 +130,11 @@ fn aggregates_of_readings_match_the_reference() {
     let mut nonempty_count = 0;
     for seed in 0..48 {
         let mut generator = Generator::new(seed / 3);
-        let contexts = create_contexts(&mut generator, if seed % 8 == 1 { 9000 } else { 400 }, seed);
+        let contexts =
+            create_contexts(&mut generator, if seed % 8 == 1 { 9000 } else { 400 }, seed);
         for _ in 0..8 {
-            nonempty_count += usize::from(check_plan(&generate_plan(&mut generator), &contexts, seed) > 0);
+            nonempty_count +=
+                usize::from(check_plan(&generate_plan(&mut generator), &contexts, seed) > 0);
         }
         assert_eq!(contexts[0].resources.memory.get_used_bytes(), 0);
     }

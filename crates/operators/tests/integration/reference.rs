@@ -195,7 +195,8 @@ fn aggregate_rows(call: &AggregateCall, fields: &[Field], mut rows: Vec<Row>) ->
         AggregateFunction::Sum if call.data_type == DataType::BigInt => {
             Value::Integer(values.iter().filter_map(Value::as_integer).sum())
         }
-        AggregateFunction::Sum => { Value::Numeric(values.iter().fold(Numeric::from(0), |sum, value| {
+        AggregateFunction::Sum => {
+            Value::Numeric(values.iter().fold(Numeric::from(0), |sum, value| {
                 &sum + &value
                     .as_numeric()
                     .cloned()

@@ -84,7 +84,18 @@ impl<'a, 'd> PassBuilder<'a, 'd> {
         Self { domains, drafts: Vec::new(), limb_bit_count }
     }
 
-    pub fn add_call(&mut self, call: &AggregateCall) -> Result<Output> {
+    /// Counts come last, because the passes of other calls may answer them.
+    pub fn add_calls(&mut self, calls: &[AggregateCall]) -> Result<Vec<(AggregateCall, Output)>> {
+        let mut outputs = Vec::from_iter(calls.iter().map(|call| (call.clone(), Output::General)));
+        let mut entries = Vec::from_iter(&mut outputs);
+        entries.sort_by_key(|(call, _)| call.function == AggregateFunction::Count);
+        for (call, output) in entries {
+            *output = self.add_call(call)?;
+        }
+        Ok(outputs)
+    }
+
+    fn add_call(&mut self, call: &AggregateCall) -> Result<Output> {
         let mut conjuncts = call.filter.clone().map_or_else(Vec::new, Expr::split_conjuncts);
         let mut argument = call.arguments.first().cloned();
         if call.function == AggregateFunction::Count {
@@ -115,7 +126,16 @@ impl<'a, 'd> PassBuilder<'a, 'd> {
         let column = self.domains.list[domain].column;
         let is_null_test = |conjunct: &Expr| matches!(conjunct.as_call(), Some((Function::IsNotNull, [operand])) if operand.as_column() == Some(column));
         let is_plain = own_conjuncts.iter().all(is_null_test);
-        if is_plain && argument.is_none() && draft.conjuncts.is_empty() {
+        let counts_nulls = |other: &PassDraft| {
+            other.pass.domain == domain
+                && other.conjuncts.is_empty()
+                && matches!(other.pass.addends, Addends::Codes { .. })
+        };
+        if is_plain
+            && argument.is_none()
+            && draft.conjuncts.is_empty()
+            && !self.drafts.iter().any(counts_nulls)
+        {
             return Ok(Output::ValueCount { pass: self.add_pass(draft, Addends::Nulls) });
         }
         let reads_codes = argument.as_ref().is_none_or(|argument| match call.function {

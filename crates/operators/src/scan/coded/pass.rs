@@ -2,7 +2,7 @@
 //!
 //! All lanes start at zero. Each is a sum that cannot overflow, or a maximum.
 
-use cutwise_types::simd::{fold_slice, run_vectorized};
+use cutwise_types::simd::{fold_slice, prefetch_value, run_vectorized};
 
 use super::digit::Digit;
 use crate::aggregate::AlignedWords;
@@ -14,6 +14,10 @@ pub(super) const COUNT_LANE: usize = 0;
 pub(super) const SUM_LANE: usize = 1;
 pub(super) const MAX_LANE: usize = 2;
 pub(super) const MIN_LANE: usize = 3;
+
+/// The slots of a larger state are requested this many rows before their update.
+const MAX_CACHED_STATE_BYTES: usize = 256 << 10;
+const PREFETCH_DISTANCE: usize = 48;
 
 pub(super) struct Pass {
     /// The index of the domain whose codes the pass reads.
@@ -147,13 +151,25 @@ fn update_slots<const WIDTH: usize>(
 ) {
     let (rows, max_slot) = (state.as_chunks_mut::<WIDTH>().0, fold_slice(slots, 0, u32::max));
     assert!((max_slot as usize) < rows.len(), "slot {max_slot} has no lanes");
+    let later_slots = match size_of_val(rows) > MAX_CACHED_STATE_BYTES {
+        true => slots.get(PREFETCH_DISTANCE..).unwrap_or_default(),
+        false => &[],
+    };
     run_vectorized(
         #[inline(always)]
         move || {
-            for (&slot, &code) in slots.iter().zip(codes) {
+            let update_slot = |rows: &mut [[i64; WIDTH]], slot: u32, code: u32| {
                 // SAFETY: the assertion covers every slot.
                 let lanes = unsafe { rows.get_unchecked_mut(slot as usize) };
                 *lanes = update(*lanes, code);
+            };
+            for ((&slot, &code), &later_slot) in slots.iter().zip(codes).zip(later_slots) {
+                prefetch_value(rows, later_slot as usize);
+                update_slot(rows, slot, code);
+            }
+            for (&slot, &code) in slots[later_slots.len()..].iter().zip(&codes[later_slots.len()..])
+            {
+                update_slot(rows, slot, code);
             }
         },
     );

@@ -184,9 +184,7 @@ impl CodedPlan {
             return Ok(None);
         };
         let mut builder = PassBuilder::new(&mut domains, row_count);
-        let calls =
-            aggregation.calls.iter().map(|call| Ok((call.clone(), builder.add_call(call)?)));
-        let calls = calls.collect::<Result<_>>()?;
+        let calls = builder.add_calls(&aggregation.calls)?;
         let (passes, row_lane) = builder.finish();
         let table_bytes = passes.iter().map(|pass| pass.addends.estimate_bytes());
         let byte_count = domains.list.iter().map(Domain::estimate_bytes).chain(table_bytes).sum();

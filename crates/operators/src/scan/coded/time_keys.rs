@@ -4,22 +4,21 @@
 
 use std::sync::Arc;
 
-use cutwise_expression::{ColumnId, Expr, evaluate};
+use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::Segment;
-use cutwise_types::{Batch, Column, ColumnData, Result};
+use cutwise_types::{Batch, ColumnData, Result};
 
 use super::digit::add_mapped;
 use super::plan::{KeyRepresentation, get_representation};
 use crate::keys::KeyTable;
 use crate::relation::evaluate_all;
-use crate::scan::pruning::add_time_tests;
+use crate::scan::summaries::TimeTests;
 
 pub(super) struct TimeKeys {
     pub column: ColumnId,
     /// With the index of each among all keys.
     pub keys: Vec<(usize, Expr)>,
-    /// See [`add_time_tests`].
-    tests: Vec<Expr>,
+    tests: TimeTests,
 }
 
 pub(super) struct TimeTable<'a> {
@@ -38,8 +37,8 @@ pub(super) struct BlockTimes {
 
 impl TimeKeys {
     pub fn new(column: ColumnId, keys: Vec<(usize, Expr)>) -> Self {
-        let mut tests = Vec::new();
-        keys.iter().for_each(|(_, key)| add_time_tests(key, column, &mut tests));
+        let mut tests = TimeTests::new(column);
+        keys.iter().for_each(|(_, key)| tests.add_expression(key));
         Self { column, keys, tests }
     }
 }
@@ -69,17 +68,13 @@ impl<'a> TimeTable<'a> {
             columns: vec![Arc::new(ColumnData::Integer(times).into())],
         };
         let ids = self.map_times(&times)?;
-        let images = self.keys.tests.iter().map(|test| evaluate(test, &[column], &times).ok());
-        let images: Vec<Arc<Column>> = images.collect::<Option<_>>()?;
-        let mut next_row = 0;
+        let ranges = Vec::from_iter(bounds.iter().flatten().map(|&[min, max]| (min, max)));
+        let mut results = ids.chunks_exact(2).zip(self.keys.tests.test_ranges(&ranges)?);
         let mut describe_block = |[min, max]: [i64; 2]| {
-            let row = next_row;
-            next_row += 2;
-            let is_constant =
-                images.iter().all(|image| image.compare_at(row, image, row + 1).is_eq());
-            BlockTimes { bounds: [(min, ids[row]), (max, ids[row + 1])], is_constant }
+            let (ids, is_constant) = results.next()?;
+            Some(BlockTimes { bounds: [(min, ids[0]), (max, ids[1])], is_constant })
         };
-        Some(bounds.into_iter().map(|bounds| bounds.map(&mut describe_block)).collect())
+        Some(bounds.into_iter().map(|bounds| describe_block(bounds?)).collect())
     }
 
     /// Adds `stride` times each row's id to its entry of `cells`. Returns false if a key cannot be

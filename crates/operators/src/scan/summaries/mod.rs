@@ -16,6 +16,8 @@ use cutwise_types::{Batch, DataType, Result, SqlState};
 pub(crate) use semijoin::aggregate_semijoin;
 
 use self::coverage::RollupScan;
+pub(super) use self::time_tests::TimeTests;
+pub(super) use self::translator::find_exact_source;
 use self::translator::get_term_type;
 use super::list_columns;
 use super::part_scanner::{PartScan, ScanState};

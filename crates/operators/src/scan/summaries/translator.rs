@@ -312,7 +312,7 @@ fn create_case(operands: Vec<Expr>) -> Expr {
 }
 
 /// Returns the column that has the values of `expr`, which may cast it without rounding.
-fn find_exact_source(expr: &Expr) -> Option<usize> {
+pub(in crate::scan) fn find_exact_source(expr: &Expr) -> Option<usize> {
     match expr.as_call() {
         Some((Function::Cast, [source])) if is_exact_cast(source, expr) => {
             find_exact_source(source)
