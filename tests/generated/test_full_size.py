@@ -24,7 +24,7 @@ from full_size.partials import (
     write_partials,
 )
 from full_size.queries import list_variants
-from full_size.schedules import schedule_queries, shift_timestamps
+from full_size.schedules import schedule_panels, schedule_queries, shift_timestamps
 from full_size.writes import TABLE_WEIGHTS, draw_factor_update, draw_write
 from mesh import Mesh
 
@@ -208,8 +208,15 @@ def test_scheduled_queries_have_new_texts(queries):
     assert len(schedule) == 300
     assert len(set(texts)) == len(texts) > 250
     assert {query["shape"] for query in schedule} == {
-        query["shape"] for query in queries
+        query["shape"] for query in queries if query["class"] != "panel"
     }
+
+
+def test_screens_show_40_shapes_and_connect_before_the_start(bundle, queries):
+    schedule = list(schedule_panels(load_grid(bundle), queries, range(50), 5, 0))
+    panels = [entry for entry in schedule if "sql" in entry]
+    assert (len(panels), len({panel["shape"] for panel in panels})) == (500, 40)
+    assert sum(entry["offset_seconds"] < 0 for entry in schedule) == 1000
 
 
 def test_balancing_keeps_part_sizes(tmp_path):

@@ -39,12 +39,14 @@ CLASS_TITLES = {
     "series": "Windows, percentiles and self-joins by key",
     "transfer": "Queries that must move many bytes",
 }
+# The classes of ad-hoc queries, and the shapes that only the screens show.
 VARIANT_COUNTS = {
     "recent": 10,
     "marginal": 30,
     "history": 3,
     "series": 1,
     "transfer": 2,
+    "panel": 1,
 }
 MARGINAL_SHAPES = (
     "failure_in_storm",
@@ -131,7 +133,7 @@ def draw_sql_variant(
 ) -> Variant:
     shape, definition = list(read_shapes(query_class).items())[shape_index]
     random = grid.create_random(
-        10, list(CLASS_TITLES).index(query_class), shape_index, number
+        10, list(VARIANT_COUNTS).index(query_class), shape_index, number
     )
     low, high = definition.get(
         "hours", [(1 - HISTORY_START_FRACTION) * grid.hour_count, grid.hour_count]
@@ -219,8 +221,7 @@ def count_variants(grid: Grid, default_count: int) -> int:
 
 
 def draw_variants(grid: Grid) -> Iterator[Variant]:
-    for query_class in CLASS_TITLES:
-        default_count = VARIANT_COUNTS[query_class]
+    for query_class, default_count in VARIANT_COUNTS.items():
         if query_class == "marginal":
             for shape in MARGINAL_SHAPES[: None if is_monitored(grid) else -1]:
                 for number in range(count_variants(grid, default_count)):

@@ -112,9 +112,12 @@ class ScenarioRunner:
         self.queries = [
             query
             for query in self.all_queries
-            if not arguments.only
-            or {query["id"], query["shape"], query["class"]}.intersection(
-                arguments.only
+            if query["class"] != "panel"
+            and (
+                not arguments.only
+                or {query["id"], query["shape"], query["class"]}.intersection(
+                    arguments.only
+                )
             )
         ]
         if not self.queries:

@@ -21,12 +21,12 @@ CLASS_PERCENTAGES = {
     "series": 7,
     "transfer": 3,
 }
-SCREEN_COUNT, PANELS_PER_SCREEN, DISTINCT_PANEL_COUNT = 50, 10, 40
+SCREEN_COUNT, PANELS_PER_SCREEN = 50, 10
 REFRESH_INTERVAL_SECONDS = 5
-# Writers connect in this time before a scenario starts.
+# Writers and panels connect in this time before a scenario starts.
 PREPARATION_SECONDS = 6
-# Connecting all panels takes a few seconds.
-PANEL_LEAD_SECONDS = 3
+# A panel whose previous refresh is unfinished needs a second connection.
+CONNECTIONS_PER_PANEL = 2
 MICROSECONDS_PER_MILLISECOND = 1000
 MISSED_HOUR_COUNT, LOAD_RETRY_SECONDS = 4, 120
 
@@ -104,6 +104,13 @@ def schedule_queries(
     return schedule
 
 
+def schedule_connections(grid: Grid, nodes: list[int]) -> Iterator[Record]:
+    """Opens a connection for each entry of `nodes` before the scenario starts."""
+    for index, node in enumerate(nodes):
+        offset = (PREPARATION_SECONDS - 1) * index / len(nodes) - PREPARATION_SECONDS
+        yield {"node": grid.names[node], "offset_seconds": offset, "lead_seconds": 0}
+
+
 def schedule_panels(
     grid: Grid,
     queries: list[Record],
@@ -112,18 +119,21 @@ def schedule_panels(
     first_shift: int,
 ) -> Iterator[Record]:
     """All screens refresh together. A panel has one text on all screens, and a new one in each refresh."""
-    shapes = group_by_shape([query for query in queries if query["class"] == "recent"])
-    by_number = itertools.chain.from_iterable(
-        itertools.zip_longest(*map(reversed, shapes))
+    shapes = group_by_shape(
+        [query for query in queries if query["class"] in ("recent", "panel")]
     )
-    panels = list(filter(None, by_number))[:DISTINCT_PANEL_COUNT]
+    panels = [variants[-1] for variants in shapes]
+    centres = grid.control_centres
+    screen_nodes = {screen: centres[screen % len(centres)] for screen in screens}
+    yield from schedule_connections(
+        grid, list(screen_nodes.values()) * PANELS_PER_SCREEN * CONNECTIONS_PER_PANEL
+    )
     for refresh, offset in enumerate(
         range(0, round(duration_seconds), REFRESH_INTERVAL_SECONDS)
     ):
         shift = 1 + (first_shift + refresh) % (MICROSECONDS_PER_MILLISECOND - 1)
         texts = [shift_timestamps(panel, shift) for panel in panels]
-        for screen in screens:
-            node = grid.names[grid.control_centres[screen % len(grid.control_centres)]]
+        for screen, node in screen_nodes.items():
             for panel in Random(screen).sample(
                 texts, min(len(texts), PANELS_PER_SCREEN)
             ):
@@ -133,9 +143,8 @@ def schedule_panels(
                     if not name.endswith("_seconds")
                 } | {
                     "class": "panel",
-                    "node": node,
+                    "node": grid.names[node],
                     "offset_seconds": offset,
-                    "lead_seconds": PANEL_LEAD_SECONDS,
                 }
 
 
@@ -145,12 +154,9 @@ def schedule_writes(
     """`nodes` take turns without end. Each run has other new keys, because the earlier ones are stored."""
     random = Random()
     phase = random.random()
-    connected_nodes = nodes * math.ceil(2 * per_second / len(nodes))
-    for index, node in enumerate(connected_nodes):
-        offset = (PREPARATION_SECONDS - 1) * index / len(
-            connected_nodes
-        ) - PREPARATION_SECONDS
-        yield {"node": grid.names[node], "offset_seconds": offset, "lead_seconds": 0}
+    yield from schedule_connections(
+        grid, nodes * math.ceil(2 * per_second / len(nodes))
+    )
     for index, node in enumerate(itertools.cycle(random.sample(nodes, len(nodes)))):
         yield draw_write(grid, random, node, table) | {
             "offset_seconds": round((index + phase) / per_second, 4)
