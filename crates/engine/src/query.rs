@@ -8,7 +8,7 @@ use std::time::Duration;
 use cutwise_algebra::Plan;
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_query::{
-    CacheMode, QueryOptions, QueryPermit, QueryRequest, RowSummary, SnapshotOverlay,
+    CacheMode, QueryOptions, QueryPermit, QueryRequest, RowSummary, SharingScope, SnapshotOverlay,
     are_definitions_current, is_binding_valid,
 };
 use cutwise_runtime::{Reservation, run_compute};
@@ -20,9 +20,10 @@ use parking_lot::Mutex;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::loss_warnings::{list_scanned_homes, track_incomplete_homes};
 use crate::settings::{
-    CONTENT_CACHE, FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT,
+    APPLICATION_NAME, CONTENT_CACHE, FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME,
+    QUERY_SHARING, UNAVAILABLE_TIMEOUT,
 };
-use crate::{Node, ResultSet, Session, StatementResult};
+use crate::{Node, ResultSet, Session, StatementResult, TransactionStatus};
 
 /// Converting fewer constant rows costs less than the switch to another thread.
 const MAX_INLINE_ROW_COUNT: usize = 1000;
@@ -120,7 +121,8 @@ impl Session {
         let homes = list_scanned_homes(&plan);
         let mut incomplete_homes = NodeSet::new();
         self.add_loss_warning(&homes, &incomplete_homes);
-        let mut request = self.build_request(plan).await?;
+        let sharing_scope = self.find_sharing_scope(&tables).filter(|_| !records_reads);
+        let mut request = QueryRequest { sharing_scope, ..self.build_request(plan).await? };
         request.options.summarizes_rows = records_reads;
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
         let (bound, view_names) = (request.catalog.clone(), request.view_names.clone());
@@ -326,6 +328,24 @@ impl Session {
             submission_time: (self.node.config.wall_clock)(),
             options,
             overlay,
+            sharing_scope: None,
+        })
+    }
+
+    /// Returns `None` if a query of `tables` may depend on state that only this session has.
+    fn find_sharing_scope(&self, tables: &[TableId]) -> Option<SharingScope> {
+        let transaction = &self.transaction;
+        let is_shared = self.get_settings().has_value(QUERY_SHARING, "on")
+            && transaction.writes.is_empty()
+            && transaction.routed.is_none()
+            && transaction.retry_locks.is_none()
+            && transaction.remaining_read_count.is_none()
+            && tables.iter().all(|&table| table < FIRST_PROVISIONAL_TABLE_ID);
+        is_shared.then(|| {
+            let mut settings = self.get_settings().list_overrides();
+            settings.retain(|(name, _)| name != APPLICATION_NAME);
+            let is_in_transaction_block = transaction.status != TransactionStatus::Idle;
+            SharingScope { settings, is_in_transaction_block }
         })
     }
 

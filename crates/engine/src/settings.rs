@@ -18,6 +18,7 @@ pub const OFFLINE_MODIFICATION: &str = "cutwise.offline_modification";
 /// Only `ALTER ROLE` sets these, because they restrict a session that may have been revoked.
 pub const ROLE_ONLY_NAMES: [&str; 2] = [MAX_CATALOG_AGE, OFFLINE_MODIFICATION];
 pub const CONTENT_CACHE: &str = "cutwise.content_cache";
+pub const QUERY_SHARING: &str = "cutwise.query_sharing";
 pub const FORCE_REPLANNING: &str = "cutwise.force_replanning";
 pub const FORCE_STREAMING: &str = "cutwise.force_streaming";
 const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
@@ -91,6 +92,7 @@ const DEFINITIONS: &[Definition] = &[
     #[cfg(feature = "testing")]
     define(PERTURBATION_SEED, "", Domain::OptionalInteger, "Makes the planner choose random strategies, for tests."),
     define(CONTENT_CACHE, "on", Domain::Choice(&["on", "off", "all"]), "Whether unchanged messages and stage outputs are reused. It never changes an answer."),
+    define(QUERY_SHARING, "on", Domain::Boolean, "Whether identical statements that wait on this node run once."),
     #[cfg(feature = "testing")]
     define(FORCE_REPLANNING, "off", Domain::Boolean, "Changes each query's plan between stages, for tests."),
     #[cfg(feature = "testing")]

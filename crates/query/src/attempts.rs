@@ -31,6 +31,7 @@ use crate::log::QueryLog;
 use crate::messages::{check_binding, create_unavailable_error, describe_replica_read};
 use crate::plan_feedback::PlanFeedback;
 use crate::planning::PlannedAttempt;
+use crate::sharing::JoinDeadline;
 use crate::sizing::{SizingPass, StartedAttempt};
 use crate::{Admission, Measurements, QueryOutput, QueryRequest};
 
@@ -62,11 +63,12 @@ pub(crate) struct QueryRun<'a> {
     pub(crate) size_log: &'a SizeLog,
     pub(crate) shape_feedback: &'a ShapeFeedback,
     pub(crate) steps: Arc<QueryRecorder>,
+    pub(crate) join_deadline: JoinDeadline,
     query_log: &'a QueryLog,
     shape_costs: &'a ShapeCosts,
     /// The holder indexes of the latest job.
     named_indexes: Vec<NamedIndex>,
-    attempt_count: u32,
+    pub(crate) attempt_count: u32,
     /// Held if the query was admitted beyond the guaranteed rate.
     excess_load: Option<LoadGuard>,
 }
@@ -138,6 +140,7 @@ impl<'a> QueryRun<'a> {
             size_log: &executor.ranks.size_log,
             shape_feedback: &executor.shape_feedback,
             steps: QueryRecorder::new(request.origin.start_time),
+            join_deadline: JoinDeadline::default(),
             query_log: &executor.query_log,
             shape_costs: &executor.shape_costs,
             named_indexes: Vec::new(),
@@ -180,6 +183,8 @@ impl<'a> QueryRun<'a> {
                 match self.run_attempt(mode, stale).await {
                     Ok(output) => return Ok(output),
                     Err(failure) => {
+                        // A later statement is entitled to its whole `unavailable_timeout`.
+                        self.join_deadline.expire();
                         let delay = self.retrier.prepare_retry(failure);
                         stale = record_wait(&self.steps, "the next attempt", delay).await?
                     }
@@ -280,6 +285,7 @@ impl<'a> QueryRun<'a> {
             corrections: corrections.unwrap_or_default(),
         };
         let setup_policy = self.choose_setup_policy(mode);
+        self.join_deadline.expire();
         let running_job = self.shape_costs.start_job(self.shape);
         let (link_state, run_job) = (self.node.mesh.get_link_state(), self.retrier.run_job(job));
         let step = Step {

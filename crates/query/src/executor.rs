@@ -15,7 +15,8 @@ use tokio_util::sync::CancellationToken;
 use crate::costs::ShapeCosts;
 use crate::feedback::ShapeFeedback;
 use crate::log::QueryLog;
-use crate::setup::{BackgroundSetups, start_background_setup};
+use crate::setup::BackgroundSetups;
+use crate::sharing::{SharedRuns, run_shared_query};
 use crate::{
     Admission, ExecutorConfig, Mode, QueryMetrics, QueryOrigin, QueryOutput, QueryRecord,
     QueryRequest, QueryRun,
@@ -36,6 +37,7 @@ pub(crate) struct ExecutorState {
     pub shape_costs: ShapeCosts,
     pub shape_feedback: ShapeFeedback,
     pub background_setups: BackgroundSetups,
+    pub shared_runs: SharedRuns,
 }
 
 impl Executor {
@@ -53,18 +55,16 @@ impl Executor {
             shape_costs: ShapeCosts::default(),
             shape_feedback: ShapeFeedback::default(),
             background_setups: BackgroundSetups::default(),
+            shared_runs: SharedRuns::default(),
             node,
         });
         Self { state }
     }
 
-    /// Plans and runs a query, retrying after faults. Dropping the future cancels it on every node.
+    /// Plans and runs a query, retrying after faults. Dropping the future cancels it on every node,
+    /// unless an identical statement shares its run.
     pub fn run_query(&self, request: QueryRequest) -> BoxFuture<'_, Result<QueryOutput>> {
-        Box::pin(async move {
-            let output = QueryRun::new(&self.state, &request, Mode::Run).run(Mode::Run).await?;
-            start_background_setup(&self.state, request, &output.planned);
-            Ok(output)
-        })
+        Box::pin(run_shared_query(&self.state, request))
     }
 
     /// Returns the lines of `EXPLAIN`, or of `EXPLAIN ANALYZE` if `is_analyzed`.

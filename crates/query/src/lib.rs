@@ -13,6 +13,7 @@ mod planning;
 mod replanning;
 mod search;
 mod setup;
+mod sharing;
 mod sizing;
 
 use std::sync::Arc;
@@ -33,7 +34,9 @@ use self::attempts::{Mode, QueryRun};
 pub use self::executor::Executor;
 pub use self::log::{QueryMetrics, QueryOrigin, QueryRecord};
 pub use self::messages::format_node_names;
+pub use self::sharing::SharingScope;
 
+#[derive(Clone)]
 pub struct QueryRequest {
     pub plan: Plan,
     /// The catalog that `plan` was bound against. If its tables, views or nodes prove stale, the
@@ -46,6 +49,8 @@ pub struct QueryRequest {
     pub submission_time: i64,
     pub options: QueryOptions,
     pub overlay: Option<SnapshotOverlay>,
+    /// `None` if the statement shares no run with an identical one.
+    pub sharing_scope: Option<SharingScope>,
     /// Gets the homes that the latest attempt found no current copy of.
     pub unavailable_homes: tokio::sync::watch::Sender<cutwise_types::NodeSet>,
 }
@@ -81,6 +86,7 @@ impl Default for QueryOptions {
     }
 }
 
+#[derive(Clone)]
 pub struct QueryOutput {
     /// Has the columns of the request's plan.
     pub batch: Batch,

@@ -77,12 +77,14 @@ pub struct QueryMetrics {
     pub durations: Histogram,
     /// Labelled by SQLSTATE.
     pub errors: Family<[(&'static str, String); 1], Counter>,
+    /// The statements that joined the run of an identical one.
+    pub shared_count: Counter,
 }
 
 impl Default for QueryMetrics {
     fn default() -> Self {
         let durations = Histogram::new(exponential_buckets(1.0 / 64.0, 2.0, 13));
-        Self { durations, errors: Family::default() }
+        Self { durations, errors: Family::default(), shared_count: Counter::default() }
     }
 }
 

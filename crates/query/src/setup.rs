@@ -55,7 +55,7 @@ impl Default for BackgroundSetups {
 /// Starts the setup that later queries like `request` would gain from. `planned` has just run.
 pub(crate) fn start_background_setup(
     executor: &Arc<ExecutorState>,
-    request: QueryRequest,
+    request: &QueryRequest,
     planned: &PlannedQuery,
 ) {
     if !planned.has_priced_setup || is_eager(&request.options.planner) {
@@ -74,7 +74,7 @@ pub(crate) fn start_background_setup(
         query_count: runs.run_count.saturating_mul(EXPECTED_RUN_RATIO).min(MAX_EXPECTED_RUN_COUNT),
         max_seconds: MAX_TIME_SHARE * planned.prediction.get_later_seconds(),
     };
-    let (state, request) = (executor.clone(), QueryRequest { overlay: None, ..request });
+    let (state, request) = (executor.clone(), QueryRequest { overlay: None, ..request.clone() });
     executor.node.spawn_task(async move {
         let slot = state.background_setups.slot.acquire();
         let Ok(_slot) = tokio::time::timeout(MIN_PLANNING_INTERVAL, slot).await else { return };

@@ -86,6 +86,7 @@ impl QueryRun<'_> {
         ranks: NodeSet,
         input: &SearchInput<'_>,
     ) -> SizingPass {
+        self.join_deadline.expire();
         let scans = program.plans.iter().flat_map(Plan::list_scans);
         let homes = scans.fold(NodeSet::new(), |homes, scan| homes.union(&scan.homes));
         let tree =

@@ -11,6 +11,7 @@ pub enum PlantedFault {
     StaleReplicaRead,
     MissingFence,
     UncheckedRegistration,
+    LateJoin,
 }
 
 #[cfg(not(feature = "planted-faults"))]
@@ -29,13 +30,14 @@ mod selection {
     use super::PlantedFault;
 
     const VARIABLE_NAME: &str = "CUTWISE_PLANTED_FAULT";
-    const FAULT_NAMES: [(&str, PlantedFault); 6] = [
+    const FAULT_NAMES: [(&str, PlantedFault); 7] = [
         ("skipped-sync", PlantedFault::SkippedSync),
         ("duplicate-partial", PlantedFault::DuplicatePartial),
         ("dropped-partial", PlantedFault::DroppedPartial),
         ("stale-replica-read", PlantedFault::StaleReplicaRead),
         ("missing-fence", PlantedFault::MissingFence),
         ("unchecked-registration", PlantedFault::UncheckedRegistration),
+        ("late-join", PlantedFault::LateJoin),
     ];
 
     static PROCESS_FAULT: LazyLock<Option<PlantedFault>> = LazyLock::new(|| {

@@ -199,7 +199,7 @@ impl Clients {
         };
         tracing::debug!("{prefix}{shape:?} on {node:?} starts");
         let text = format!("{prefix}{}", shape.format_sql());
-        let (result, warnings) = self.run_sql_with_warnings(node, &text).await?;
+        let (result, warnings) = self.run_sql_as(TestCluster::USER, node, &text).await?;
         let words = warnings.iter().flat_map(|warning| warning.split([' ', ',']));
         let warned_homes =
             words.filter_map(|word| self.cluster.genesis.topology.find_node(word)).collect();
@@ -237,22 +237,24 @@ impl Clients {
     }
 
     pub async fn run_sql(&self, node: NodeId, text: &str) -> Option<Result<StatementResult>> {
-        Some(self.run_sql_with_warnings(node, text).await?.0)
+        Some(self.run_sql_as(TestCluster::USER, node, text).await?.0)
     }
 
-    async fn run_sql_with_warnings(
+    /// Also returns the warnings.
+    pub async fn run_sql_as(
         &self,
+        role: &str,
         node: NodeId,
         text: &str,
     ) -> Option<(Result<StatementResult>, Vec<String>)> {
-        let shutdown = self.find_serving_node(node)?.shutdown;
+        let process = self.find_serving_node(node)?;
         let statement = async {
-            let mut session = self.cluster.open_session(node);
+            let mut session = process.open_session(role);
             (session.run_sql(text).await, session.take_warnings())
         };
         tokio::select! {
             biased;
-            () = shutdown.cancelled() => None,
+            () = process.shutdown.cancelled() => None,
             result = self.cluster.get_pause_switch(node).control_future(statement) => Some(result),
         }
     }

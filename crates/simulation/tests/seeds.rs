@@ -50,6 +50,11 @@ fn joins_stay_exact_while_new_keys_are_registered() {
 }
 
 #[test]
+fn shared_runs_keep_the_promises_of_each_statement() {
+    check_simulation("--schedule=shared-runs --seed-count=24");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn equal_seeds_give_equal_histories() {
     let run_seeds = || run_simulation("--seed-count=16", None).unwrap();
@@ -66,6 +71,7 @@ fn each_planted_fault_is_caught() {
         ("stale-replica-read", "", "lacks acknowledged write"),
         ("missing-fence", "", "not one snapshot"),
         ("unchecked-registration", " --schedule=new-keys", "wrong answer"),
+        ("late-join", " --schedule=shared-runs", "lacks acknowledged write"),
     ] {
         let catches_fault = |&seed: &u64| {
             run_simulation(&format!("--first-seed={seed}{options}"), Some(fault))

@@ -55,6 +55,7 @@ mod roles;
 mod routed_writes;
 mod schema_changes;
 mod sessions;
+mod shared_runs;
 mod sliced_index;
 mod stages;
 mod stale_catalogs;

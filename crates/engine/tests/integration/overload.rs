@@ -10,8 +10,9 @@ use tokio::time::{Instant, sleep};
 use crate::harness::{build_ring, check_script, run_statement};
 
 const SCHEMA: &str = "CREATE TABLE samples (value BIGINT) WITH (nodes = 's001')";
-/// With the cache, a repeated result would put no load on the links.
-const QUERY: &str = "SET cutwise.content_cache = off; SELECT value FROM samples";
+/// A cached or shared result would put no load on the links.
+const QUERY: &str =
+    "SET cutwise.content_cache = off; SET cutwise.query_sharing = off; SELECT value FROM samples";
 
 /// The row count or the SQLSTATE of a query, and its latency.
 type Outcome = (Result<usize, String>, Duration);

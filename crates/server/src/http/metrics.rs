@@ -76,6 +76,11 @@ pub fn render_metrics(node: &Node) -> Response {
         queries.durations,
     );
     registry.register("query_errors", "Coordinated queries that failed", queries.errors);
+    registry.register(
+        "shared_queries",
+        "Queries that joined an identical one",
+        queries.shared_count,
+    );
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a string cannot fail");
     Response::new(CONTENT_TYPE, text)

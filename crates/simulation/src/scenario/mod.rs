@@ -8,6 +8,7 @@ mod operations;
 mod outages;
 mod recovery;
 mod schedules;
+mod shared_runs;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +60,8 @@ pub enum Schedule {
     Recovery,
     /// No seed selects it.
     NewKeys,
+    /// No seed selects it.
+    SharedRuns,
     /// Nodes restart with `cluster_id` in their topology file. No seed selects it.
     RecoveryWithClusterId,
     /// A recovery that begins with backups on the disks of a write. No seed selects it.
@@ -81,6 +84,7 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
         Schedule::General => scenario.run_schedule().await,
         Schedule::Outage => scenario.run_outage_schedule().await,
         Schedule::NewKeys => scenario.run_new_key_schedule().await,
+        Schedule::SharedRuns => scenario.run_shared_run_schedule().await,
         Schedule::Recovery | Schedule::RecoveryWithClusterId | Schedule::OldDisks => {
             scenario.run_recovery_schedule(schedule).await
         }

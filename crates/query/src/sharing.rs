@@ -1,0 +1,227 @@
+//! Lets identical statements that wait at one coordinator run once.
+//!
+//! A statement joins a run only before the run starts its first job. Every pin then follows the
+//! statement's arrival, so the snapshot has every write that was acknowledged before it. No statement
+//! owns the run, which lasts while any of them polls it. See journal/shared-runs.md.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use cutwise_runtime::{PlantedFault, is_fault_planted};
+use cutwise_trace::{QueryRecorder, Step};
+use cutwise_types::Result;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::executor::ExecutorState;
+use crate::setup::start_background_setup;
+use crate::{Mode, QueryOutput, QueryRequest, QueryRun};
+
+/// While identical runs are unfinished, the next starts this long after the latest for each of them.
+const INTERVAL_PER_RUN: Duration = Duration::from_millis(100);
+const MAX_INTERVAL: Duration = Duration::from_millis(500);
+/// A run's time limits count from its creation, so an older run would shorten a statement's.
+const MAX_JOINED_AGE: Duration = Duration::from_secs(1);
+
+/// The state of a session that two statements must have in common, besides their role and binding.
+#[derive(Clone, PartialEq, Eq)]
+pub struct SharingScope {
+    pub settings: Vec<(String, String)>,
+    pub is_in_transaction_block: bool,
+}
+
+/// The time from which a run accepts no further statement.
+#[derive(Clone, Default)]
+pub(crate) struct JoinDeadline(Arc<OnceLock<Instant>>);
+
+impl JoinDeadline {
+    /// Must precede every job of the run.
+    pub fn expire(&self) {
+        self.0.get_or_init(Instant::now);
+    }
+}
+
+/// The result of a run, and its number of attempts.
+type RunFuture = BoxFuture<'static, (Result<QueryOutput>, u32)>;
+
+/// The unfinished runs that may be shared, by the hash of their plan, oldest first.
+#[derive(Default)]
+pub(crate) struct SharedRuns(Mutex<BTreeMap<u64, Vec<RunEntry>>>);
+
+struct RunEntry {
+    /// That of the first statement.
+    request: Arc<QueryRequest>,
+    creation_time: Instant,
+    join_deadline: JoinDeadline,
+    steps: Arc<QueryRecorder>,
+    completion: CancellationToken,
+    future: WeakShared<RunFuture>,
+}
+
+/// Removes the entry of a run that has ended or was dropped.
+struct EntryGuard {
+    executor: Arc<ExecutorState>,
+    plan_hash: u64,
+    steps: Arc<QueryRecorder>,
+}
+
+impl Drop for EntryGuard {
+    fn drop(&mut self) {
+        let mut runs = self.executor.shared_runs.0.lock();
+        let Some(entries) = runs.get_mut(&self.plan_hash) else { return };
+        let own_entries = entries.extract_if(.., |entry| Arc::ptr_eq(&entry.steps, &self.steps));
+        own_entries.for_each(|entry| entry.completion.cancel());
+        if entries.is_empty() {
+            runs.remove(&self.plan_hash);
+        }
+    }
+}
+
+impl RunEntry {
+    fn is_joinable(&self) -> bool {
+        (self.join_deadline.0.get().is_none() || is_fault_planted(PlantedFault::LateJoin))
+            && self.creation_time.elapsed() < MAX_JOINED_AGE
+    }
+}
+
+/// The binder has checked each statement's privileges, and put its parameters and `now()` into its plan.
+fn are_identical(left: &QueryRequest, right: &QueryRequest) -> bool {
+    left.sharing_scope == right.sharing_scope
+        && left.origin.role_name == right.origin.role_name
+        && Arc::ptr_eq(&left.catalog, &right.catalog)
+        && left.view_names == right.view_names
+        && left.plan == right.plan
+}
+
+/// Runs `request`, or shares the run of an identical statement.
+pub(crate) async fn run_shared_query(
+    executor: &Arc<ExecutorState>,
+    request: QueryRequest,
+) -> Result<QueryOutput> {
+    let steps = QueryRecorder::new(request.origin.start_time);
+    let record = executor.query_log.open_record(&request.origin, steps.clone());
+    let (result, attempt_count) = match find_or_create_run(executor, request, &steps) {
+        Participation::First(future) => future.await,
+        Participation::Joined(joined) => {
+            executor.query_log.metrics.shared_count.inc();
+            joined.wait_for_result(&steps).await
+        }
+    };
+    record.finish(&result, attempt_count);
+    result
+}
+
+enum Participation {
+    First(Shared<RunFuture>),
+    Joined(Box<JoinedRun>),
+}
+
+struct JoinedRun {
+    request: QueryRequest,
+    first_request: Arc<QueryRequest>,
+    run_steps: Arc<QueryRecorder>,
+    future: Shared<RunFuture>,
+}
+
+fn find_or_create_run(
+    executor: &Arc<ExecutorState>,
+    request: QueryRequest,
+    steps: &Arc<QueryRecorder>,
+) -> Participation {
+    let join_deadline = JoinDeadline::default();
+    if request.sharing_scope.is_none() || request.overlay.is_some() {
+        let run = run_request(executor.clone(), Arc::new(request), steps.clone(), join_deadline);
+        return Participation::First(run.boxed().shared());
+    }
+    let mut hasher = DefaultHasher::new();
+    request.plan.hash(&mut hasher);
+    let (plan_hash, mut runs) = (hasher.finish(), executor.shared_runs.0.lock());
+    let entries = runs.entry(plan_hash).or_default();
+    let identical =
+        Vec::from_iter(entries.iter().filter(|entry| are_identical(&entry.request, &request)));
+    if let Some(entry) = identical.last().filter(|entry| entry.is_joinable())
+        && let Some(future) = entry.future.upgrade()
+    {
+        let (first_request, run_steps) = (entry.request.clone(), entry.steps.clone());
+        let joined = JoinedRun { request, first_request, run_steps, future };
+        return Participation::Joined(Box::new(joined));
+    }
+    let interval = (INTERVAL_PER_RUN * identical.len() as u32).min(MAX_INTERVAL);
+    let delay = identical.last().and_then(|latest| {
+        let deadline = *latest.join_deadline.0.get()? + interval;
+        (deadline > Instant::now()).then(|| (deadline, latest.completion.clone()))
+    });
+    let (request, creation_time) = (Arc::new(request), Instant::now());
+    let guard = EntryGuard { executor: executor.clone(), plan_hash, steps: steps.clone() };
+    let run = run_request(executor.clone(), request.clone(), steps.clone(), join_deadline.clone());
+    let future = async move {
+        if let Some((deadline, completion)) = delay {
+            timeout_at(deadline, completion.cancelled()).await.ok();
+            guard.steps.record_step(creation_time, "Wait for identical statements".to_owned());
+        }
+        let outcome = run.await;
+        drop(guard);
+        outcome
+    };
+    let future = future.boxed().shared();
+    entries.push(RunEntry {
+        request,
+        creation_time,
+        join_deadline,
+        steps: steps.clone(),
+        completion: CancellationToken::new(),
+        future: future.downgrade().expect("the future has not been polled"),
+    });
+    Participation::First(future)
+}
+
+async fn run_request(
+    executor: Arc<ExecutorState>,
+    request: Arc<QueryRequest>,
+    steps: Arc<QueryRecorder>,
+    join_deadline: JoinDeadline,
+) -> (Result<QueryOutput>, u32) {
+    let mut run = QueryRun::new(&executor, &request, Mode::Run);
+    (run.steps, run.join_deadline) = (steps, join_deadline);
+    let result = run.run_attempts(Mode::Run).await;
+    if let Ok(output) = &result {
+        start_background_setup(&executor, &request, &output.planned);
+    }
+    (result, run.attempt_count)
+}
+
+impl JoinedRun {
+    /// Copies the part of the run's steps that follows the statement's start to `steps`.
+    async fn wait_for_result(self, steps: &QueryRecorder) -> (Result<QueryOutput>, u32) {
+        let mut unavailable_homes = self.first_request.unavailable_homes.subscribe();
+        let forward_unavailable_homes = async {
+            loop {
+                let homes = unavailable_homes.borrow_and_update().clone();
+                self.request.unavailable_homes.send_replace(homes);
+                unavailable_homes.changed().await.expect("the first request has the sender");
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.future => outcome,
+            never = forward_unavailable_homes => never,
+        };
+        for step in self.run_steps.list_steps() {
+            let convert_time = |microseconds: i64| {
+                let offset = Duration::from_micros(microseconds.unsigned_abs());
+                (self.first_request.origin.start_time + offset).max(self.request.origin.start_time)
+            };
+            let start_time = convert_time(step.start_time);
+            let duration = (step.duration).map(|duration| {
+                (convert_time(step.start_time + duration) - start_time).as_micros() as i64
+            });
+            steps.open_step(start_time, Step { duration, ..step });
+        }
+        outcome
+    }
+}
