@@ -205,7 +205,8 @@ def check_refusals_and_their_remedies(cluster, page):
             return error.sqlstate
 
     with ThreadPoolExecutor(8) as pool:
-        states = list(pool.map(find_sqlstate, [f"{LOAD_QUERY}; {LOAD_QUERY}"] * 8))
+        text = f"SET cutwise.query_sharing = off; {LOAD_QUERY}; {LOAD_QUERY}"
+        states = list(pool.map(find_sqlstate, [text] * 8))
     states += map(
         find_sqlstate,
         [

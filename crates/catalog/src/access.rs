@@ -93,6 +93,19 @@ fn set_presence<T: Ord>(set: &mut BTreeSet<T>, element: T, is_present: bool) {
     };
 }
 
+/// A role's connection limit is stored among its settings under this name, which `SET` does not accept.
+const CONNECTION_LIMIT: &str = "connection limit";
+
+impl AccessChange {
+    pub fn set_connection_limit(role: &str, limit: Option<u32>) -> Self {
+        let (role, name) = (role.into(), CONNECTION_LIMIT.into());
+        match limit {
+            Some(limit) => Self::SetSetting { role, name, value: limit.to_string() },
+            None => Self::ResetSetting { role, name: Some(name) },
+        }
+    }
+}
+
 impl CatalogSnapshot {
     pub fn is_administrator(&self, role: &str) -> bool {
         self.roles.get(role).is_some_and(|role| !role.is_restricted)
@@ -129,7 +142,13 @@ impl CatalogSnapshot {
     /// Returns the name and value of each setting of `role`.
     pub fn list_role_settings(&self, role: &str) -> impl Iterator<Item = (&String, &String)> {
         let settings = self.access.settings.iter().filter(move |((owner, _), _)| owner == role);
-        settings.map(|((_, name), value)| (name, value))
+        settings
+            .map(|((_, name), value)| (name, value))
+            .filter(|(name, _)| *name != CONNECTION_LIMIT)
+    }
+
+    pub fn get_connection_limit(&self, role: &str) -> Option<u32> {
+        self.access.settings.get(&(role.into(), CONNECTION_LIMIT.into()))?.parse().ok()
     }
 
     pub(crate) fn change_access(&mut self, change: &AccessChange) -> Result<()> {
@@ -165,7 +184,8 @@ impl CatalogSnapshot {
             AccessChange::ResetSetting { role, name } => {
                 self.check_role_exists(role)?;
                 self.access.settings.retain(|(owner, setting), _| {
-                    owner != role || name.as_ref().is_some_and(|name| name != setting)
+                    owner != role
+                        || name.as_ref().map_or(setting == CONNECTION_LIMIT, |name| name != setting)
                 });
             }
             AccessChange::CheckAdministrator { role } => self.check_administrator(role)?,

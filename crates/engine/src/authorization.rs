@@ -43,6 +43,7 @@ impl Session {
                 name.as_ref().is_none_or(|name| *name == *user)
                     && options.attributes.is_empty()
                     && options.parent_roles.is_empty()
+                    && options.connection_limit.is_none()
             }
             _ => false,
         };

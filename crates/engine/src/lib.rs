@@ -41,6 +41,7 @@ mod replica_controller;
 mod result;
 mod retention;
 mod role_leases;
+mod role_limits;
 mod roles;
 mod routing;
 mod schema_commit;

@@ -194,7 +194,7 @@ impl Node {
             shutdown.clone(),
         )
         .await?;
-        let admission = Admission::new(config.admission_limits);
+        let admission = Admission::new(mesh.get_node(), config.admission_limits, config.seed);
         let executor_config = ExecutorConfig {
             mesh: mesh.clone(),
             catalog: catalog.clone(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cutwise_algebra::Plan;
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_query::{
-    CacheMode, QueryOptions, QueryPermit, QueryRequest, RowSummary, SharingScope, SnapshotOverlay,
+    CacheMode, QueryOptions, QueryRequest, RowSummary, SharingScope, SnapshotOverlay,
     are_definitions_current, is_binding_valid,
 };
 use cutwise_runtime::{Reservation, run_compute};
@@ -23,7 +23,7 @@ use crate::settings::{
     APPLICATION_NAME, CONTENT_CACHE, FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME,
     QUERY_SHARING, UNAVAILABLE_TIMEOUT,
 };
-use crate::{Node, ResultSet, Session, StatementResult, TransactionStatus};
+use crate::{ResultSet, Session, StatementResult, TransactionStatus};
 
 /// Converting fewer constant rows costs less than the switch to another thread.
 const MAX_INLINE_ROW_COUNT: usize = 1000;
@@ -56,7 +56,6 @@ impl Session {
         if is_analyze && reads_committed_table(&query.plan) {
             self.claim_snapshot()?;
         }
-        let _permit = reserve_query_slot(&self.node)?;
         let request = self.build_request(query.plan).await?;
         let lines = self.node.executor.explain_query(request, is_analyze).await?;
         let rows = ResultSet::from_text_rows(["QUERY PLAN"], lines.into_iter().map(|line| [line]));
@@ -64,7 +63,10 @@ impl Session {
     }
 
     pub(crate) async fn analyze_tables(&mut self) -> Result<StatementResult> {
-        let _permit = reserve_query_slot(&self.node)?;
+        let _permit =
+            self.node.admission.reserve_slot(self.get_share(), false).map_err(|error| {
+                error.add_context(format_args!("node {} is overloaded", self.node.get_name()))
+            })?;
         self.node.executor.prepare_metadata().await?;
         Ok(StatementResult::from_tag("ANALYZE"))
     }
@@ -117,7 +119,6 @@ impl Session {
             Vec::from_iter(plan.list_scans().iter().map(|scan| (scan.table, scan.homes.clone())));
         let tables = Vec::from_iter(scans.iter().map(|&(table, _)| table));
         self.wait_for_table_locks(&tables).await?;
-        let _permit = reserve_query_slot(&self.node)?;
         let homes = list_scanned_homes(&plan);
         let mut incomplete_homes = NodeSet::new();
         self.add_loss_warning(&homes, &incomplete_homes);
@@ -326,6 +327,7 @@ impl Session {
             origin,
             unavailable_homes: Default::default(),
             submission_time: (self.node.config.wall_clock)(),
+            share: self.get_share(),
             options,
             overlay,
             sharing_scope: None,
@@ -406,12 +408,6 @@ fn inline_scans(
         }
         _ => plan.try_map_children(|child| inline_scans(child, context, value_count, reservations)),
     }
-}
-
-fn reserve_query_slot(node: &Node) -> Result<QueryPermit> {
-    let result = node.admission.reserve_slot();
-    result
-        .map_err(|error| error.add_context(format_args!("node {} is overloaded", node.get_name())))
 }
 
 /// Stops an operator on another thread when the statement's future is dropped.

@@ -125,6 +125,9 @@ fn build_option_changes(role: &str, options: &RoleOptions) -> Result<Vec<Catalog
     for name in &options.parent_roles {
         changes.push(set_membership(role, find_predefined_role(name)?, true));
     }
+    if let Some(limit) = options.connection_limit {
+        changes.push(CatalogChange::Access(AccessChange::set_connection_limit(role, limit)));
+    }
     Ok(changes)
 }
 

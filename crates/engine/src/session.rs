@@ -643,6 +643,7 @@ impl Session {
             self.initial_settings.set_value(name, value)?;
         }
         self.committed_settings = self.initial_settings.clone();
+        self.authorize_priority(&self.initial_settings)?;
         self.authorize_settings(&self.initial_settings)
     }
 

@@ -19,6 +19,7 @@ pub const OFFLINE_MODIFICATION: &str = "cutwise.offline_modification";
 pub const ROLE_ONLY_NAMES: [&str; 2] = [MAX_CATALOG_AGE, OFFLINE_MODIFICATION];
 pub const CONTENT_CACHE: &str = "cutwise.content_cache";
 pub const QUERY_SHARING: &str = "cutwise.query_sharing";
+pub const PRIORITY: &str = "cutwise.priority";
 pub const FORCE_REPLANNING: &str = "cutwise.force_replanning";
 pub const FORCE_STREAMING: &str = "cutwise.force_streaming";
 const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
@@ -85,6 +86,7 @@ const DEFINITIONS: &[Definition] = &[
     define(SCOPE, "global", Domain::Choice(&["global", "local"]), "Whether statements see all fragments or only this node's."),
     define(UNAVAILABLE_TIMEOUT, "10s", Domain::Duration, "How long a statement waits for an unreachable fragment."),
     define(MAX_QUERY_TIME, "1min", Domain::Duration, "The longest predicted time of an admitted query; 0 is no limit."),
+    define(PRIORITY, "normal", Domain::Choice(&["low", "normal", "high"]), "The weight of the session's queries on links and cores."),
     define(SEND_TIMEOUT, "1min", Domain::Duration, "How long a client may read none of its result; 0 is no limit."),
     define(HOME, "", Domain::Text, "The node that stores inserted rows without a cutwise_node; empty is the connected node."),
     define(MAX_CATALOG_AGE, "20s", Domain::Duration, "How long a role may read on a node that cannot confirm its roles; 0 is no limit."),

@@ -315,7 +315,8 @@ impl Session {
         value: Option<&str>,
         is_local: bool,
     ) -> Result<StatementResult> {
-        if value.is_some() {
+        let is_assigned = value.is_some();
+        if is_assigned {
             crate::authorization::check_session_setting(name)?;
         }
         let value = value.unwrap_or(self.initial_settings.get_value(name)?);
@@ -323,6 +324,9 @@ impl Session {
         changed.set_value(name, value)?;
         if name == MAX_QUERY_TIME {
             self.authorize_settings(&changed)?;
+        }
+        if is_assigned && name == crate::settings::PRIORITY {
+            self.authorize_priority(&changed)?;
         }
         if name == READ_ONLY {
             self.change_access_mode(changed.has_value(name, "on"))?;

@@ -3,7 +3,10 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cutwise_transport::{Class, FIRST_BACKGROUND_FLOW, FLOW_SEQUENCE_BITS};
+use cutwise_runtime::{ComputeOwner, Share};
+use cutwise_transport::{
+    Class, FIRST_BACKGROUND_FLOW, FLOW_SEQUENCE_BITS, FLOW_SHARE_SHIFT, get_flow_share,
+};
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,26 @@ pub struct Priority {
     /// as the youngest.
     timestamp: u32,
     coordinator: NodeId,
+    share: Share,
+}
+
+impl Priority {
+    pub fn get_share(self) -> Share {
+        self.share
+    }
+
+    pub fn get_coordinator(self) -> NodeId {
+        self.coordinator
+    }
+
+    /// Returns a new owner for this node's computations of the query.
+    pub fn create_compute_owner(self) -> ComputeOwner {
+        ComputeOwner::new(self.share, self.get_flow_prefix())
+    }
+
+    fn get_flow_prefix(self) -> u64 {
+        u64::from(self.timestamp) << u16::BITS | u64::from(self.coordinator.0)
+    }
 }
 
 /// Identifies one attempt, and is its flow on the links: its priority, and then a sequence
@@ -45,7 +68,11 @@ impl JobId {
 
     pub fn get_priority(self) -> Priority {
         let prefix = self.to_flow() >> FLOW_SEQUENCE_BITS;
-        Priority { timestamp: (prefix >> u16::BITS) as u32, coordinator: NodeId(prefix as u16) }
+        Priority {
+            timestamp: (prefix >> u16::BITS) as u32,
+            coordinator: NodeId(prefix as u16),
+            share: get_flow_share(self.to_flow()),
+        }
     }
 }
 
@@ -62,27 +89,38 @@ impl JobIdGenerator {
     }
 
     /// `submission_time` is in microseconds. Simultaneous queries get distinct priorities.
-    pub fn assign_priority(&self, submission_time: i64) -> Priority {
+    pub fn assign_priority(&self, submission_time: i64, share: Share) -> Priority {
         let (milliseconds, mut latest) = (submission_time / 1000, self.latest_milliseconds.lock());
         let is_in_use = (milliseconds..milliseconds + 1000).contains(&*latest);
         *latest = if is_in_use { *latest + 1 } else { milliseconds };
-        let timestamp = latest.rem_euclid(BACKGROUND_TIMESTAMP.into()) as u32;
-        Priority { timestamp, coordinator: self.coordinator }
+        let timestamp = 1 + latest.rem_euclid((BACKGROUND_TIMESTAMP - 1).into()) as u32;
+        Priority { timestamp, coordinator: self.coordinator, share }
     }
 
     /// Refresh jobs go first, because every query gets cheaper when one finishes.
     pub fn get_refresh_priority(&self) -> Priority {
-        Priority { timestamp: 0, coordinator: self.coordinator }
+        Priority { timestamp: 0, coordinator: self.coordinator, share: Share::SYSTEM }
     }
 
     pub fn get_background_priority(&self) -> Priority {
-        Priority { timestamp: BACKGROUND_TIMESTAMP, coordinator: self.coordinator }
+        Priority {
+            timestamp: BACKGROUND_TIMESTAMP,
+            coordinator: self.coordinator,
+            share: Share::BACKGROUND,
+        }
     }
 
     pub fn generate_id(&self, priority: Priority) -> JobId {
-        let sequence = self.sequence.fetch_add(1, Relaxed) % (1 << FLOW_SEQUENCE_BITS);
-        let prefix = u64::from(priority.timestamp) << u16::BITS | u64::from(self.coordinator.0);
-        JobId::from_flow(prefix << FLOW_SEQUENCE_BITS | sequence)
+        let sequence = self.sequence.fetch_add(1, Relaxed);
+        let suffix = match priority.timestamp {
+            // These imply their share, and only the sequence number tells their jobs apart.
+            0 | BACKGROUND_TIMESTAMP => sequence % (1 << FLOW_SEQUENCE_BITS),
+            _ => {
+                u64::from(priority.share.0) << FLOW_SHARE_SHIFT
+                    | (sequence % (1 << FLOW_SHARE_SHIFT))
+            }
+        };
+        JobId::from_flow(priority.get_flow_prefix() << FLOW_SEQUENCE_BITS | suffix)
     }
 }
 
@@ -93,8 +131,8 @@ mod tests {
     #[test]
     fn retry_precedes_a_query_that_another_node_received_later() {
         let [first, second] = [9, 2].map(|index| JobIdGenerator::new(NodeId(index), u64::MAX));
-        let priority = first.assign_priority(7_000_000);
-        let later_job = second.generate_id(second.assign_priority(7_001_000));
+        let priority = first.assign_priority(7_000_000, Share(200));
+        let later_job = second.generate_id(second.assign_priority(7_001_000, Share(1)));
         let retry = first.generate_id(priority);
         assert!(retry.to_flow() < later_job.to_flow());
         assert_eq!(retry.get_priority(), priority);
@@ -105,7 +143,7 @@ mod tests {
     fn timestamps_are_distinct_and_follow_a_clock_that_is_set_back() {
         let generator = JobIdGenerator::new(NodeId(0), 0);
         let times = [60_000_000, 60_000_000, 60_000_500, 5_000_000];
-        let timestamps = times.map(|time| generator.assign_priority(time).timestamp);
-        assert_eq!(timestamps, [60_000, 60_001, 60_002, 5_000]);
+        let timestamps = times.map(|time| generator.assign_priority(time, Share::SYSTEM).timestamp);
+        assert_eq!(timestamps, [60_001, 60_002, 60_003, 5_001]);
     }
 }

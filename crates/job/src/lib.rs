@@ -38,7 +38,7 @@ pub use binding::{are_definitions_current, is_binding_valid};
 pub use coordinator::{Job, JobOutput, SnapshotOverlay};
 pub use failure::{Failure, Fault, JobResult, Stale};
 pub use identifiers::{JobId, JobIdGenerator, Priority};
-pub use load::{CostClass, LoadRecorder};
+pub use load::{CostClass, LoadRecorder, RankLoad};
 pub use mesh_view::{MeshView, MeshViewCache, ReplicaHosts};
 pub use node::{JobNode, JobNodeConfig, ProgramRunner};
 pub use rank::Rank;

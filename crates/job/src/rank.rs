@@ -18,6 +18,7 @@ use cutwise_runtime::{Stopwatch, catch_panic, run_compute};
 use cutwise_topology::Tree;
 use cutwise_trace::RankRecord;
 use cutwise_types::{NodeId, NodeSet, SqlState};
+use futures::TryFutureExt;
 use futures::future::maybe_done;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -30,7 +31,9 @@ use crate::program_cache::NewDictionary;
 use crate::registry::RankEnd;
 use crate::requests::JobRequest;
 use crate::wire::Header;
-use crate::{Failure, Fault, JobId, JobNode, JobResult, SnapshotOverlay, Stale};
+use crate::{
+    CostClass, Failure, Fault, JobId, JobNode, JobResult, RankLoad, SnapshotOverlay, Stale,
+};
 
 const PROGRAM_CHANNEL: usize = 1;
 pub(crate) const COMPLETION_CHANNEL: usize = 2;
@@ -133,6 +136,7 @@ struct RankTask {
     started_children: Mutex<Option<(Arc<MeshOutbox>, Vec<NodeId>)>>,
     confirmation: PinConfirmation,
     record: Arc<RankRecord>,
+    load: Box<dyn RankLoad>,
 }
 
 pub(crate) fn start_rank(
@@ -154,10 +158,10 @@ pub(crate) fn start_rank(
         node.retries.record_start(job);
     }
     tracing::trace!(?job, ?rank, host = ?node.id, "starting a rank");
-    let load = node
-        .load
-        .clone()
-        .record_rank(header.cost, header.is_new_query && root.is_none() && is_own_rank);
+    let (cost, is_fenced) = match is_own_rank {
+        true => (header.cost, header.pin_schedule.is_some()),
+        false => (CostClass::NONE, false),
+    };
     let task = RankTask {
         node: node.clone(),
         job,
@@ -166,13 +170,15 @@ pub(crate) fn start_rank(
         started_children: Mutex::default(),
         confirmation: PinConfirmation::default(),
         record: node.traces.open_record(job.to_flow(), rank),
+        load: node.load.clone().record_rank(job, cost, is_fenced),
     };
     let link_state_version = node.mesh.get_link_state().get_version();
     node.spawn_task(async move {
         let run = async {
             let recorder = task.record.recorder.clone();
+            let run = recorder.record_future(task.run(mailbox, logical_time, root));
             let result =
-                catch_panic(recorder.record_future(task.run(mailbox, logical_time, root))).await;
+                catch_panic(job.get_priority().create_compute_owner().enclose_future(run)).await;
             let result = result.unwrap_or_else(|error| Err(error.into()));
             result.map_err(|failure| report_failure(&task.node, job, failure)).is_ok()
         };
@@ -190,7 +196,6 @@ pub(crate) fn start_rank(
         task.node.traces.close_record(&task.record, is_complete);
         let end = RankEnd { is_complete, may_unfence: !task.confirmation.is_awaiting_release() };
         let may_unfence = task.node.registry.end_rank(job, rank, end);
-        drop(load);
         if is_own_rank {
             // The flood of a fault precedes the aborts that it causes.
             let has_mesh_changed =
@@ -261,15 +266,22 @@ impl RankTask {
             }
             let channel = communicator.open_channel(COMPLETION_CHANNEL);
             channel.advance_clock(program_channel.get_logical_time());
-            channel.receive_from_children::<()>(&rank.control_tree).await?;
+            let costs = channel.receive_from_children::<CostClass>(&rank.control_tree).await?;
+            let times = self.record.recorder.lock_log().times;
+            let own_cost = CostClass::measure_rank(&rank, self.job, times);
+            let cost = costs.into_iter().fold(own_cost, |cost, (_, other)| cost.max(other));
             node.traces.close_record(&self.record, true);
             match rank.control_tree.get_parent(self.rank) {
-                Some(parent) => channel.send(parent, &()),
-                None => rank.emit_event(RootEvent::Finished),
+                Some(parent) => channel.send(parent, &cost),
+                None => {
+                    self.load.record_cost(cost);
+                    rank.emit_event(RootEvent::Finished)
+                }
             }
             Ok(())
         };
         let confirm_pins = self.confirmation.confirm_pins(&rank, round, report, fence);
+        let confirm_pins = confirm_pins.inspect_ok(|()| self.load.record_release());
         tokio::try_join!(biased; confirm_pins, complete_program).map(drop)
     }
 

@@ -93,7 +93,8 @@ mod tests {
 
     fn abort_jobs(queue: &RetryQueue, count: usize) -> Vec<JobId> {
         let generator = JobIdGenerator::new(NodeId(1), 0);
-        let generate_job = |_| generator.generate_id(generator.assign_priority(0));
+        let generate_job =
+            |_| generator.generate_id(generator.assign_priority(0, Default::default()));
         let jobs: Vec<JobId> = (0..count).map(generate_job).collect();
         jobs.iter().for_each(|&job| queue.record_start(job));
         jobs.iter().for_each(|&job| queue.record_end(job, true));

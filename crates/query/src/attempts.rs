@@ -9,7 +9,7 @@ use cutwise_execution::{
     CacheMode, QueryProgram, SizeCheck, SizeLog, compute_shape, needs_central_tree,
 };
 use cutwise_job::{
-    CostClass, Failure, Fault, Job, JobNode, JobResult, MeshView, Program, ProgramKind,
+    CostClass, Failure, Fault, Job, JobNode, JobResult, MeshView, Priority, Program, ProgramKind,
     ReplicaHosts, Retrier, RetryLimits, Stale,
 };
 use cutwise_metadata::{Metadata, MetadataKey, NamedIndex, Version};
@@ -22,9 +22,8 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::admission::LoadGuard;
+use crate::admission::Prediction;
 use crate::analysis::{add_measurements, compute_busy_seconds, describe_outcome, find_suspects};
-use crate::costs::ShapeCosts;
 use crate::executor::ExecutorState;
 use crate::feedback::{KnownSizes, ShapeFeedback};
 use crate::log::QueryLog;
@@ -65,12 +64,10 @@ pub(crate) struct QueryRun<'a> {
     pub(crate) steps: Arc<QueryRecorder>,
     pub(crate) join_deadline: JoinDeadline,
     query_log: &'a QueryLog,
-    shape_costs: &'a ShapeCosts,
+    priority: Priority,
     /// The holder indexes of the latest job.
     named_indexes: Vec<NamedIndex>,
     pub(crate) attempt_count: u32,
-    /// Held if the query was admitted beyond the guaranteed rate.
-    excess_load: Option<LoadGuard>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -120,7 +117,7 @@ impl<'a> QueryRun<'a> {
         };
         let priority = match mode {
             Mode::Setup { .. } => node.job_ids.get_background_priority(),
-            _ => node.job_ids.assign_priority(request.submission_time),
+            _ => node.job_ids.assign_priority(request.submission_time, request.share),
         };
         Self {
             node,
@@ -142,10 +139,9 @@ impl<'a> QueryRun<'a> {
             steps: QueryRecorder::new(request.origin.start_time),
             join_deadline: JoinDeadline::default(),
             query_log: &executor.query_log,
-            shape_costs: &executor.shape_costs,
+            priority,
             named_indexes: Vec::new(),
             attempt_count: 0,
-            excess_load: None,
         }
     }
 
@@ -177,6 +173,7 @@ impl<'a> QueryRun<'a> {
     pub(crate) async fn run_attempts(&mut self, mode: Mode) -> Result<QueryOutput> {
         let time_limit =
             self.get_time_limit().saturating_add(self.request.options.unavailable_timeout);
+        let owner = self.priority.create_compute_owner();
         let attempts = async {
             let mut stale = None;
             loop {
@@ -193,7 +190,7 @@ impl<'a> QueryRun<'a> {
         };
         tokio::select! {
             biased;
-            result = attempts => return result,
+            result = owner.enclose_future(attempts) => return result,
             () = cutwise_runtime::sleep_excluding_pauses(time_limit) => {}
         }
         if let count @ 2.. = self.retrier.count_aborted_jobs() {
@@ -244,6 +241,11 @@ impl<'a> QueryRun<'a> {
             return Err(Fault::Unavailable(error).into());
         }
         self.hosts.clone_from(&hosts);
+        let (topology, has_started) = (catalog.topology.clone(), self.attempt_count > 0);
+        let name = topology.get_name(self.node.id);
+        let name_node = |error: Error| error.add_context(format_args!("node {name} is overloaded"));
+        let permit = self.admission.reserve_slot(self.priority.get_share(), has_started);
+        let mut permit = permit.map_err(name_node)?;
         let attempt = self.plan_attempt(catalog, hosts, mode, stale_index).await?;
         let is_skipped = match mode {
             Mode::Setup { max_seconds, .. } => {
@@ -265,15 +267,10 @@ impl<'a> QueryRun<'a> {
         if let Some(refusal) = &attempt.planned.refusal {
             return Err(refusal.clone().into());
         }
-        let cost =
-            self.shape_costs.estimate_cost(self.shape, attempt.planned.prediction.work_seconds);
-        if self.attempt_count == 0 {
-            let name = attempt.catalog.topology.get_name(self.node.id);
-            let permit =
-                record_wait(&self.steps, "admission", self.admission.admit_query(cost)).await;
-            self.excess_load = permit
-                .map_err(|error| error.add_context(format_args!("node {name} is overloaded")))?;
-        }
+        let prediction =
+            Prediction { shape: self.shape, seconds: attempt.planned.prediction.work_seconds };
+        let admission = permit.admit_job(self.priority, prediction, has_started);
+        let cost = record_wait(&self.steps, "admission", admission).await.map_err(name_node)?;
         self.attempt_count += 1;
         let planning_time = start_time.elapsed();
         self.named_indexes.clone_from(&attempt.indexes);
@@ -286,7 +283,6 @@ impl<'a> QueryRun<'a> {
         };
         let setup_policy = self.choose_setup_policy(mode);
         self.join_deadline.expire();
-        let running_job = self.shape_costs.start_job(self.shape);
         let (link_state, run_job) = (self.node.mesh.get_link_state(), self.retrier.run_job(job));
         let step = Step {
             description: format!("Attempt {}: interrupted", self.attempt_count),
@@ -324,7 +320,6 @@ impl<'a> QueryRun<'a> {
             self.steps.update_step(step_index, |step| step.suspects = suspects);
         }
         let output = result?;
-        running_job.record_success();
         self.save_known_sizes();
         tracing::debug!(?planning_time, total_time = ?start_time.elapsed(), "an attempt succeeded");
         let describe_read = |&(home, time_since_contact)| {
@@ -333,7 +328,7 @@ impl<'a> QueryRun<'a> {
         let (mut network_seconds, mut total_bytes) = (output.logical_seconds, 0);
         if mode == Mode::ExplainAnalyze {
             let (ids, duration) = (&self.node.job_ids, self.request.origin.start_time.elapsed());
-            let flow = ids.generate_id(ids.assign_priority(self.request.submission_time)).to_flow();
+            let flow = ids.generate_id(self.priority).to_flow();
             let trace = self.steps.gather_trace(&self.node.traces, duration, Some(flow)).await;
             if let Some(job) = trace.get_last_attempt() {
                 let busy_seconds = compute_busy_seconds(job, &attempt.catalog.topology);

@@ -7,12 +7,12 @@ use cutwise_execution::RankExecutor;
 use cutwise_inference::InferenceCache;
 use cutwise_job::JobNode;
 use cutwise_metadata::prepare_all_metadata;
+use cutwise_runtime::Share;
 use cutwise_trace::QueryTrace;
 use cutwise_types::{Batch, Error, NodeSet, Result, TableId};
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
-use crate::costs::ShapeCosts;
 use crate::feedback::ShapeFeedback;
 use crate::log::QueryLog;
 use crate::setup::BackgroundSetups;
@@ -34,7 +34,6 @@ pub(crate) struct ExecutorState {
     pub ranks: Arc<RankExecutor>,
     pub admission: Arc<Admission>,
     pub query_log: QueryLog,
-    pub shape_costs: ShapeCosts,
     pub shape_feedback: ShapeFeedback,
     pub background_setups: BackgroundSetups,
     pub shared_runs: SharedRuns,
@@ -52,7 +51,6 @@ impl Executor {
             ranks: RankExecutor::start(&node, inference_cache),
             admission,
             query_log: QueryLog::new(node.traces.clone()),
-            shape_costs: ShapeCosts::default(),
             shape_feedback: ShapeFeedback::default(),
             background_setups: BackgroundSetups::default(),
             shared_runs: SharedRuns::default(),
@@ -121,7 +119,7 @@ impl Executor {
     /// Returns a new flow, which links serve like a query that was submitted at `submission_time`.
     pub fn create_flow(&self, submission_time: i64) -> u64 {
         let ids = &self.state.node.job_ids;
-        ids.generate_id(ids.assign_priority(submission_time)).to_flow()
+        ids.generate_id(ids.assign_priority(submission_time, Share::SYSTEM)).to_flow()
     }
 
     pub fn get_query_metrics(&self) -> QueryMetrics {

@@ -3,7 +3,6 @@
 mod admission;
 mod analysis;
 mod attempts;
-mod costs;
 mod executor;
 mod feedback;
 mod log;
@@ -47,6 +46,8 @@ pub struct QueryRequest {
     pub origin: QueryOrigin,
     /// Microseconds on the wall clock. Older queries are served first; no answer depends on it.
     pub submission_time: i64,
+    /// The account that links, cores and admission charge the query to.
+    pub share: cutwise_runtime::Share,
     pub options: QueryOptions,
     pub overlay: Option<SnapshotOverlay>,
     /// `None` if the statement shares no run with an identical one.

@@ -109,7 +109,7 @@ impl QueryRun<'_> {
                 caches_messages: false,
                 summarizes_rows: false,
                 // The query's own job counts toward admission, so this one must not.
-                cost: CostClass::from_seconds(f64::INFINITY),
+                cost: CostClass::NONE,
                 program: Program { kind: ProgramKind::Sizing, bytes: encode_message(&program) },
                 shape,
                 overlay,

@@ -7,6 +7,7 @@
 mod blocking;
 mod compute;
 mod content_cache;
+mod fair_queue;
 mod huge_pages;
 mod memory;
 mod message;
@@ -17,12 +18,13 @@ pub mod trace;
 
 pub use blocking::{run_blocking, run_inline_on_this_thread, set_simulated_disk_latency};
 pub use compute::{
-    MAX_COMPUTE_THREAD_COUNT, check_cancellation, clear_computation_state, count_idle_cores,
-    create_scratch_reservation, get_cancellation_flag, get_computation_state, is_in_computation,
-    run_compute, run_compute_unless, run_tasks, run_without_preemption, set_scratch_budget,
-    yield_if_preempted,
+    ComputeOwner, MAX_COMPUTE_THREAD_COUNT, check_cancellation, clear_computation_state,
+    count_cores, count_idle_cores, create_scratch_reservation, get_cancellation_flag,
+    get_computation_state, is_in_computation, run_compute, run_compute_unless, run_tasks,
+    run_without_preemption, set_scratch_budget, yield_if_preempted,
 };
 pub use content_cache::{ContentCache, Digest, compute_digest};
+pub use fair_queue::{FairQueue, JobService, ServiceScale, Share, SharePriority};
 pub use huge_pages::{fill_huge_pages, reserve_huge_pages};
 pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};

@@ -68,6 +68,8 @@ pub struct RoleOptions {
     pub attributes: Vec<String>,
     /// The names after `IN ROLE`.
     pub parent_roles: Vec<String>,
+    /// `Some(None)` for `CONNECTION LIMIT -1`.
+    pub connection_limit: Option<Option<u32>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! Messages, their services and their scheduling classes.
 
 use bytes::Bytes;
-use cutwise_runtime::Reservation;
+use cutwise_runtime::{Reservation, Share};
 use cutwise_types::{NodeId, Result};
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ impl Service {
     pub const RECENT_WRITERS: Self = Self(12);
 }
 
-/// A query flow from this number on is scheduled as if it had already sent 2 MiB. Unlike a message of
+/// A query flow from this number on is in [`Share::BACKGROUND`]. Unlike a message of
 /// [`Class::Background`], it can be cancelled.
 pub const FIRST_BACKGROUND_FLOW: u64 = u64::MAX << 42;
 
@@ -36,13 +36,27 @@ pub const FIRST_BACKGROUND_FLOW: u64 = u64::MAX << 42;
 /// if it had sent the bytes of the cancelled ones, so that repeated failures starve no other query.
 pub const FLOW_SEQUENCE_BITS: u32 = 26;
 
+/// A query flow below this number is in [`Share::SYSTEM`].
+const FIRST_SHARED_FLOW: u64 = 1 << 42;
+/// The other flows have their share in the highest of their [`FLOW_SEQUENCE_BITS`], from this bit on.
+pub const FLOW_SHARE_SHIFT: u32 = FLOW_SEQUENCE_BITS - u8::BITS;
+
+pub fn get_flow_share(flow: u64) -> Share {
+    match flow {
+        ..FIRST_SHARED_FLOW => Share::SYSTEM,
+        FIRST_BACKGROUND_FLOW.. => Share::BACKGROUND,
+        _ => Share((flow >> FLOW_SHARE_SHIFT) as u8),
+    }
+}
+
 /// The scheduling class of a message, in descending priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Class {
     /// Small messages only: this class can starve writes and queries.
     Control,
     Write,
-    /// Flows that have sent few bytes on a link go first, and among those the lowest `flow`.
+    /// Within their share, flows that have sent few bytes on a link go first, and among those the
+    /// lowest `flow`.
     Query {
         flow: u64,
     },

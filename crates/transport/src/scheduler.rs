@@ -1,19 +1,18 @@
 //! The order in which one link sends its queued frames.
 //!
-//! Control frames go first, then writes, then query flows by level. A flow's level rises with the
-//! bytes that it has sent, so short queries overtake long ones without knowing their size. Within a
-//! level the lowest flow goes first, so similar queries finish one by one and not all at the end.
+//! Control frames go first, then writes, then query flows in the order of a [`FairQueue`], so short
+//! queries overtake long ones without knowing their size, and roles share the link.
 //! Background frames use idle capacity, and a tenth of a busy link.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cutwise_runtime::{MemoryBudget, Reservation};
+use cutwise_runtime::{FairQueue, JobService, MemoryBudget, Reservation, ServiceScale};
 use cutwise_types::Result;
 use tokio::time::Instant;
 
 use crate::frame::Frame;
-use crate::{Class, FIRST_BACKGROUND_FLOW, FLOW_SEQUENCE_BITS};
+use crate::{Class, FIRST_BACKGROUND_FLOW, FLOW_SEQUENCE_BITS, get_flow_share};
 
 /// A class accepts no message while it has this many bytes queued on the link. Queries have the
 /// node's memory budget as their limit instead.
@@ -22,11 +21,14 @@ pub const MAX_QUEUED_BYTES: usize = 32 << 20;
 const ENTRY_BYTES: usize = 128;
 /// The bytes of other classes that earn waiting background traffic one byte.
 const BYTES_PER_BACKGROUND_BYTE: i64 = 9;
-/// A flow enters its second level after this many bytes, and each later one after `LEVEL_GROWTH`
-/// times as many.
-const FIRST_LEVEL_BYTES: u64 = 512;
-const LEVEL_GROWTH: u64 = 8;
-const BACKGROUND_FLOW_BYTES: u64 = 2 << 20;
+/// In bytes.
+const SCALE: ServiceScale = ServiceScale {
+    first_level_amount: 512,
+    level_growth: 8,
+    long_amount: 256 << 10,
+    max_surplus: 2 << 20,
+    max_turn: u64::MAX,
+};
 /// How long the byte count of an idle flow is kept.
 const FLOW_RETENTION: Duration = Duration::from_secs(150);
 
@@ -62,8 +64,8 @@ impl Queue {
 
 struct Flow {
     queue: Queue,
-    /// Count toward the level as sent bytes do.
-    initial_bytes: u64,
+    /// Includes the bytes of the query's cancelled attempts.
+    service: JobService,
     /// Includes headers.
     sent_bytes: u64,
     last_send_time: Instant,
@@ -72,22 +74,14 @@ struct Flow {
     is_cancelled: bool,
 }
 
-impl Flow {
-    fn get_level(&self) -> u64 {
-        ((self.sent_bytes + self.initial_bytes) / FIRST_LEVEL_BYTES)
-            .checked_ilog(LEVEL_GROWTH)
-            .map_or(0, |exponent| u64::from(exponent) + 1)
-    }
-}
-
 pub(crate) struct Scheduler {
     control: Queue,
     reliable_control: Queue,
     write: Queue,
     background: Queue,
     flows: BTreeMap<u64, Flow>,
-    /// Invariant: holds `(level, flow)` for exactly the flows that have queued frames.
-    ready_flows: BTreeSet<(u64, u64)>,
+    /// Invariant: holds exactly the flows that have queued frames.
+    ready_flows: FairQueue<u64>,
     /// Invariant: covers the entries of all queues.
     memory: Reservation,
     /// Background frames go ahead of writes and queries while this is positive.
@@ -102,7 +96,7 @@ impl Scheduler {
             write: Queue::default(),
             background: Queue::default(),
             flows: BTreeMap::new(),
-            ready_flows: BTreeSet::new(),
+            ready_flows: FairQueue::new(&SCALE),
             memory: memory.create_reservation(),
             background_credit: 0,
         }
@@ -157,25 +151,23 @@ impl Scheduler {
                 let state = self.open_flow(flow, now);
                 state.is_routed |= frame.route.is_some();
                 state.queue.push_frame(frame);
-                let level = state.get_level();
-                self.ready_flows.insert((level, flow));
+                let service = state.service;
+                self.ready_flows.insert_job(get_flow_share(flow), flow, service);
             }
         }
     }
 
     fn open_flow(&mut self, flow: u64, now: Instant) -> &mut Flow {
-        let mut initial_bytes = 0;
-        if flow >= FIRST_BACKGROUND_FLOW {
-            initial_bytes = BACKGROUND_FLOW_BYTES;
-        } else if !self.flows.contains_key(&flow) {
+        let mut service = JobService::default();
+        if flow < FIRST_BACKGROUND_FLOW && !self.flows.contains_key(&flow) {
             let mask = (1 << FLOW_SEQUENCE_BITS) - 1;
             let attempts = self.flows.range(flow & !mask..=flow | mask).map(|(_, state)| state);
-            initial_bytes =
-                attempts.filter(|state| state.is_cancelled).map(|state| state.sent_bytes).sum();
+            let cancelled_attempts = attempts.filter(|state| state.is_cancelled);
+            service.add_amount(cancelled_attempts.map(|state| state.sent_bytes).sum(), &SCALE);
         }
         self.flows.entry(flow).or_insert_with(|| Flow {
             queue: Queue::default(),
-            initial_bytes,
+            service,
             sent_bytes: 0,
             last_send_time: now,
             is_routed: false,
@@ -214,16 +206,18 @@ impl Scheduler {
         now: Instant,
         mut transmit: impl FnMut(&Frame) -> usize,
     ) -> Option<usize> {
-        let (_, flow) = self.ready_flows.pop_first()?;
+        let (share, flow) = self.ready_flows.find_next_job()?;
         let state = self.flows.get_mut(&flow)?;
+        state.service = self.ready_flows.remove_job(share, flow)?;
         let charged_bytes = transmit(&state.queue.pop_frame(&mut self.memory)?);
+        self.ready_flows.charge_job(share, flow, &mut state.service, charged_bytes as u64);
         state.sent_bytes += charged_bytes as u64;
         state.last_send_time = now;
         if state.queue.entries.is_empty() {
             // The record outlives the flow, so it must not keep a buffer.
             state.queue = Queue::default();
         } else {
-            self.ready_flows.insert((state.get_level(), flow));
+            self.ready_flows.insert_job(share, flow, state.service);
         }
         Some(charged_bytes)
     }
@@ -231,7 +225,7 @@ impl Scheduler {
     pub fn cancel_flow(&mut self, flow: u64) {
         if let Some(state) = self.flows.get_mut(&flow) {
             self.memory.shrink(std::mem::take(&mut state.queue).get_memory_bytes());
-            self.ready_flows.remove(&(state.get_level(), flow));
+            self.ready_flows.remove_job(get_flow_share(flow), flow);
             state.is_cancelled = true;
         }
     }
@@ -243,27 +237,28 @@ impl Scheduler {
 
     /// Returns the frame that is next in a scheduler which has only reliable frames.
     pub fn peek_reliable_frame(&self) -> Option<&Frame> {
-        let peek_flow = || self.flows[&self.ready_flows.first()?.1].queue.entries.front();
+        let peek_flow = || self.flows[&self.ready_flows.find_next_job()?.1].queue.entries.front();
         self.reliable_control.entries.front().or_else(peek_flow)
     }
 
     /// Removes the reliable frames, and returns them in the order of each flow.
     pub fn take_reliable_frames(&mut self) -> Vec<Frame> {
         let mut queues = vec![std::mem::take(&mut self.reliable_control)];
-        self.ready_flows.retain(|(_, flow)| {
-            let queue = &mut self.flows.get_mut(flow).expect("a ready flow has a record").queue;
-            if queue.entries.iter().all(|frame| frame.class.is_reliable()) {
+        for (&flow, Flow { queue, .. }) in &mut self.flows {
+            if !queue.entries.is_empty()
+                && queue.entries.iter().all(|frame| frame.class.is_reliable())
+            {
                 queues.push(std::mem::take(queue));
+                self.ready_flows.remove_job(get_flow_share(flow), flow);
             }
-            !queue.entries.is_empty()
-        });
+        }
         self.memory.shrink(queues.iter().map(Queue::get_memory_bytes).sum());
         queues.into_iter().flat_map(|queue| queue.entries).collect()
     }
 
     /// Drops the queued frames. The reliable ones must have been taken.
     pub fn clear_queues(&mut self) {
-        while let Some(&(_, flow)) = self.ready_flows.first() {
+        while let Some((_, flow)) = self.ready_flows.find_next_job() {
             self.cancel_flow(flow);
         }
         for queue in [&mut self.control, &mut self.write, &mut self.background] {

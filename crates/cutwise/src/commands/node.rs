@@ -73,9 +73,9 @@ pub struct Arguments {
     /// The most queries that this node coordinates at once.
     #[arg(long, value_name = "COUNT", env = "CUTWISE_MAX_QUERIES", default_value_t = AdmissionLimits::DEFAULT.max_query_count as u16)]
     max_queries: u16,
-    /// The mesh-wide query rate that is never refused for load. More is admitted while few queries run.
-    #[arg(long, value_name = "PER_MINUTE", env = "CUTWISE_GUARANTEED_QUERY_RATE", default_value_t = AdmissionLimits::DEFAULT.guaranteed_queries_per_minute)]
-    guaranteed_query_rate: u32,
+    /// Has no effect. It is accepted so that the command lines of earlier releases still work.
+    #[arg(long = "guaranteed-query-rate", hide = true)]
+    _guaranteed_query_rate: Option<u32>,
     /// The most client connections.
     #[arg(long, value_name = "COUNT", env = "CUTWISE_MAX_CONNECTIONS", default_value_t = 1024)]
     max_connections: u16,
@@ -159,10 +159,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
         cluster_id: definition.cluster_id,
         adopted_cluster_id: arguments.adopt_data_dir,
         memory_limit_bytes: choose_memory_limit(arguments.memory_limit_mib),
-        admission_limits: AdmissionLimits {
-            max_query_count: arguments.max_queries.into(),
-            guaranteed_queries_per_minute: arguments.guaranteed_query_rate,
-        },
+        admission_limits: AdmissionLimits { max_query_count: arguments.max_queries.into() },
         spill_directory: arguments.data_dir.clone(),
         emulates_latency: arguments.emulate_latency,
         ..NodeConfig::new(id, genesis, rand::random())

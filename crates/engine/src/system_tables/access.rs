@@ -45,3 +45,11 @@ pub fn list_privileges(catalog: &CatalogSnapshot) -> CatalogRelation {
     .add_column("privilege", |(_, (_, privilege))| privilege.clone())
     .build()
 }
+
+pub fn list_connection_limits(catalog: &CatalogSnapshot) -> CatalogRelation {
+    let roles = catalog.roles.keys();
+    TableBuilder::new(roles.filter_map(|name| Some((name, catalog.get_connection_limit(name)?))))
+        .add_column("role_name", |(name, _)| name.to_string())
+        .add_column("connection_limit", |(_, limit)| *limit as i32)
+        .build()
+}

@@ -11,15 +11,16 @@ SELECT 1 AS oid, 'cutwise' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datco
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT rolname, rolsuper, true AS rolinherit, rolsuper AS rolcreaterole, false AS rolcreatedb,
-    rolcanlogin, -1 AS rolconnlimit, NULL::timestamptz AS rolvaliduntil, false AS rolreplication,
+    rolcanlogin, coalesce(connection_limit, -1) AS rolconnlimit, NULL::timestamptz AS rolvaliduntil, false AS rolreplication,
     false AS rolbypassrls, nullif(settings, '{}') AS rolconfig, oid
 FROM (
-    SELECT role_name, is_administrator, true, settings, oid FROM cutwise.roles
+    SELECT role_name, is_administrator, true, settings, oid, connection_limit
+    FROM cutwise.roles LEFT JOIN cutwise.connection_limits USING (role_name)
     UNION ALL
-    SELECT 'pg_read_all_data', false, false, NULL, 6181
+    SELECT 'pg_read_all_data', false, false, NULL, 6181, NULL
     UNION ALL
-    SELECT 'pg_write_all_data', false, false, NULL, 6182
-) AS roles (rolname, rolsuper, rolcanlogin, settings, oid);
+    SELECT 'pg_write_all_data', false, false, NULL, 6182, NULL
+) AS roles (rolname, rolsuper, rolcanlogin, settings, oid, connection_limit);
 
 CREATE VIEW pg_catalog.pg_auth_members AS
 SELECT parents.oid AS roleid, roles.oid AS member, 10 AS grantor, false AS admin_option

@@ -51,6 +51,7 @@ const SYSTEM_TABLES: &[(&str, RowLister)] = &[
     ("columns", |_, context| schema::list_columns(context)),
     ("constraints", |_, context| schema::list_constraints(&context.catalog)),
     ("roles", |_, context| access::list_roles(&context.catalog)),
+    ("connection_limits", |_, context| access::list_connection_limits(&context.catalog)),
     ("privileges", |_, context| access::list_privileges(&context.catalog)),
     ("settings", |_, context| activity::list_settings(context)),
     ("types", |_, _| schema::list_types()),

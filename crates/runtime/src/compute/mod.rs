@@ -1,25 +1,26 @@
 //! Runs CPU-bound work off the thread that serves the links, one computation for each core.
 //!
-//! The order is a multi-level feedback queue. A computation sinks one level each time that its
-//! running time quadruples, and the oldest computation of the top level runs. So short computations
-//! overtake long ones without a size estimate. Preemption is cooperative: a computation that never
+//! A [`FairQueue`](crate::FairQueue) decides which one gets the next time slice, so short jobs overtake
+//! long ones without a size estimate. Preemption is cooperative: a computation that never
 //! calls [`yield_if_preempted`] loses its core to the next one, but keeps running beside it.
 
 mod cores;
+mod owner;
 mod preemption;
 mod scope;
 mod tasks;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use cutwise_types::{Error, Result};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::cores::{CoreQueue, Priority};
+use self::cores::CoreQueue;
+pub use self::owner::ComputeOwner;
 use self::preemption::PreemptionSwitch;
 pub(crate) use self::preemption::{can_block_thread, hold_guard, run_without_core};
 pub use self::preemption::{run_without_preemption, yield_if_preempted};
@@ -34,7 +35,6 @@ use crate::trace::{WorkKind, WorkTimer};
 
 /// The longest wait of a new computation for a core that a long one has.
 const TIME_SLICE: Duration = Duration::from_millis(5);
-const LEVEL_GROWTH: u128 = 4;
 /// Bounds the started computations, each of which keeps its thread while it is preempted. At the
 /// bound even a short one waits, so it is above the default number of client connections.
 pub const MAX_COMPUTE_THREAD_COUNT: usize = 2048;
@@ -42,7 +42,14 @@ pub const MAX_COMPUTE_THREAD_COUNT: usize = 2048;
 thread_local! {
     /// A node has one thread for asynchronous tasks, and so one scheduler.
     static SCHEDULER: Arc<Scheduler> =
-        Scheduler::new(std::thread::available_parallelism().map_or(1, usize::from));
+        Scheduler::new(count_cores());
+}
+
+/// A simulated node has one core, so that no run depends on the machine.
+pub fn count_cores() -> usize {
+    static CORE_COUNT: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    if runs_inline() { 1 } else { *CORE_COUNT }
 }
 
 /// Runs CPU-bound query work on another thread. A panic fails that work only. Dropping the future
@@ -90,23 +97,23 @@ impl Scheduler {
 
     /// A task of its own releases the core even while the caller does not poll for the result.
     fn spawn_computation(self: Arc<Self>, work: Work) -> AbortOnDropHandle<()> {
-        AbortOnDropHandle::new(tokio::spawn(async move { self.run_computation(work).await }))
+        let owner = ComputeOwner::get_current();
+        AbortOnDropHandle::new(tokio::spawn(async move { self.run_computation(owner, work).await }))
     }
 
-    async fn run_computation(self: &Arc<Self>, work: Work) {
+    async fn run_computation(self: &Arc<Self>, owner: ComputeOwner, work: Work) {
         let thread = self.threads.clone().acquire_owned().await;
-        let sequence = self.cores.allocate_sequence();
-        let mut core = self.cores.acquire_core(Priority { level: 0, sequence }).await;
-        let switch = PreemptionSwitch::new(self);
+        let claim = self.cores.create_claim(owner.clone());
+        let mut core = self.cores.acquire_core(&claim).await;
+        let switch = PreemptionSwitch::new(self, owner);
         let work = switch.control_work(work);
         let completion = join_task(tokio::task::spawn_blocking(|| {
             work();
             drop(thread);
         }));
         let share_core = async {
-            let mut running_time = Duration::ZERO;
             loop {
-                let start_time = Instant::now();
+                let start_time = core.slice_start;
                 let wait_for_slice_end = async {
                     // A timer costs a system call, so none is set while no computation waits.
                     self.cores.wait_for_contention().await;
@@ -117,14 +124,11 @@ impl Scheduler {
                     () = switch.wait_for_blocking_state(true) => true,
                     () = wait_for_slice_end => false,
                 };
-                running_time += start_time.elapsed();
-                let slice_count = (running_time.as_micros() / TIME_SLICE.as_micros()).max(1);
-                let priority = Priority { level: 1 + slice_count.ilog(LEVEL_GROWTH), sequence };
-                if is_blocked || self.cores.has_waiter_before(priority) {
+                if is_blocked || !core.renew_slice() {
                     switch.set_preempted(true);
                     drop(core);
                     switch.wait_for_blocking_state(false).await;
-                    core = self.cores.acquire_core(priority).await;
+                    core = self.cores.acquire_core(&claim).await;
                     switch.set_preempted(false);
                 }
             }

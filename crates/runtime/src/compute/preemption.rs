@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
-use super::Scheduler;
+use super::{ComputeOwner, Scheduler};
 
 use crate::trace::{ThreadWait, measure_thread_wait};
 
@@ -18,6 +18,7 @@ thread_local! {
 #[derive(Default)]
 struct State {
     scheduler: Weak<Scheduler>,
+    owner: ComputeOwner,
     is_preempted: Mutex<bool>,
     resumption: Condvar,
     /// Whether the computation is in [`run_without_core`].
@@ -30,8 +31,8 @@ struct State {
 pub(super) struct PreemptionSwitch(Arc<State>);
 
 impl PreemptionSwitch {
-    pub fn new(scheduler: &Arc<Scheduler>) -> Self {
-        Self(Arc::new(State { scheduler: Arc::downgrade(scheduler), ..State::default() }))
+    pub fn new(scheduler: &Arc<Scheduler>, owner: ComputeOwner) -> Self {
+        Self(Arc::new(State { scheduler: Arc::downgrade(scheduler), owner, ..State::default() }))
     }
 
     pub fn set_preempted(&self, is_preempted: bool) {
@@ -77,6 +78,10 @@ pub(crate) fn can_block_thread() -> bool {
 /// Returns the scheduler of this computation, if it can block its thread.
 pub(super) fn get_scheduler() -> Option<Arc<Scheduler>> {
     CURRENT_STATE.with_borrow(|state| state.as_ref()?.scheduler.upgrade())
+}
+
+pub(super) fn get_owner() -> Option<ComputeOwner> {
+    CURRENT_STATE.with_borrow(|state| Some(state.as_ref()?.owner.clone()))
 }
 
 /// Keeps the result of `create` until this computation ends. Does nothing if it has one already,

@@ -103,6 +103,7 @@ impl Handshake<'_> {
         self.reader.context.authentication_in_progress = false;
 
         check_database(parameters.remove("database"), &user)?;
+        session.check_connection_limit()?;
         let permit = self.server.session_permits.clone().try_acquire_owned().map_err(|_| {
             let message =
                 format!("too many connections: the limit is {}", self.server.max_connection_count);

@@ -72,6 +72,14 @@ fn parse_role_options(parser: &mut Parser) -> ParseResult<RoleOptions> {
             options.password = Some(Some(parser.parse_literal_string()?));
         } else if consume_any_words(parser, &["in role", "in group"]) {
             options.parent_roles.extend(parser.parse_comma_separated(parse_name)?);
+        } else if consume_words(parser, "connection limit") {
+            let text = parse_option_value(parser)?;
+            let Ok(limit @ -1..) = text.parse::<i32>() else {
+                return Err(
+                    Error::invalid_parameter(format!("invalid connection limit: {text}")).into()
+                );
+            };
+            options.connection_limit = Some(limit.try_into().ok());
         } else {
             options.attributes.push(parse_option_value(parser)?);
         }
