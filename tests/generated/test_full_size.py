@@ -92,6 +92,11 @@ def database(bundle):
         connection.execute(
             f"CREATE TABLE {table} AS FROM read_parquet('{bundle}/data/*/{table}.parquet', hive_partitioning = true)"
         )
+    connection.execute("CREATE SCHEMA cutwise")
+    connection.execute(
+        "CREATE TABLE cutwise.nodes AS SELECT unnest(?) AS node, true AS has_current_copy",
+        [grid.names],
+    )
     random = Random(1)
     for table in sorted(TABLE_WEIGHTS.keys() - {"failure_model"}) * 12:
         write = draw_write(grid, random, random.randrange(len(grid.names)), table)
@@ -208,7 +213,9 @@ def test_scheduled_queries_have_new_texts(queries):
     assert len(schedule) == 300
     assert len(set(texts)) == len(texts) > 250
     assert {query["shape"] for query in schedule} == {
-        query["shape"] for query in queries if query["class"] != "panel"
+        query["shape"]
+        for query in queries
+        if query["class"] not in ("panel", "selected")
     }
 
 
@@ -263,23 +270,33 @@ def test_a_copy_that_missed_writes_makes_no_query_answerable():
     ]
     availability = Availability(create_ring_state(), faults)
 
-    def is_answerable(offset, seconds=1, nodes=None):
-        return availability.is_answerable(
-            0, {"offset_seconds": offset, "required_nodes": nodes}, seconds
-        )
+    def assess_query(offset, seconds=1, nodes=None):
+        query = {"offset_seconds": offset, "required_nodes": nodes}
+        return availability.assess_statement(0, query, seconds)
 
-    assert is_answerable(25)
-    assert not is_answerable(25, seconds=6)
-    assert is_answerable(35, nodes=[0, 1, 2, 4, 5])
+    assert assess_query(15) == (True, True, 0, set())
+    # Nodes 2 and 3 may be writing as a pair.
+    assert assess_query(18, seconds=5) == (False, True, 3, {2, 3})
+    assert assess_query(25, seconds=6)[:3] == (False, False, 6)
+    assert assess_query(35, nodes=[0, 1, 5]).is_answerable
     # Node 2 has returned, but node 3 wrote to node 4 alone while it was off.
-    assert not is_answerable(47)
-    assert not is_answerable(52)
-    assert is_answerable(56)
+    assert assess_query(47)[:2] == assess_query(52)[:2] == (False, False)
+    assert assess_query(56).is_answerable
     write = {"offset_seconds": 35, "row_count": 1}
-    assert [availability.is_answerable(node, write, 1) for node in (0, 3)] == [
-        True,
-        False,
-    ]
+    assert availability.assess_statement(0, write, 1).is_answerable
+    assert not availability.assess_statement(3, write, 1).is_answerable
+
+
+def test_storm_leaves_every_fragment_readable_until_its_last_quarter(bundle):
+    grid = load_grid(bundle)
+    for seed in range(20):
+        planner = FaultPlanner(grid, create_ring_state(), 80, seed)
+        schedule = planner.plan_storm()
+        availability = Availability(create_ring_state(), schedule.faults)
+        query = {"offset_seconds": 0, "required_nodes": None}
+        for centre in grid.control_centres:
+            seconds = max(schedule.sections) - 1
+            assert availability.assess_statement(centre, query, seconds).is_answerable
 
 
 @pytest.mark.parametrize("name", FAULT_PLANS)

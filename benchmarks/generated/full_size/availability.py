@@ -24,6 +24,18 @@ class Fault(NamedTuple):
     state: str
 
 
+class Assessment(NamedTuple):
+    """Of one statement, from its submission until its end."""
+
+    is_answerable: bool
+    # Whether it reached a current copy of each fragment, if only one of two candidates.
+    has_current_copies: bool
+    # The time from its first unanswerable instant until its end.
+    unanswerable_seconds: float
+    # The homes that its node could not read at some time.
+    unreadable_homes: set[int]
+
+
 class MeshState:
     """`holders` has each home, followed by its replica candidates."""
 
@@ -33,6 +45,7 @@ class MeshState:
         self.components = dict.fromkeys(range(len(holders)), 0)
         self.current_holders = holders
         self.unreadable_homes: dict[int, set[int]] = {}
+        self.copyless_homes: dict[int, set[int]] = {}
 
     def apply_fault(self, target: int | Link, state: str) -> "MeshState":
         """Returns the next state. A home that reaches a candidate takes writes, which the copies that it cannot reach miss."""
@@ -52,7 +65,7 @@ class MeshState:
             for index, nodes in enumerate(networkx.connected_components(graph))
             for node in nodes
         }
-        after.current_holders, after.unreadable_homes = [], {}
+        after.current_holders, after.unreadable_homes, after.copyless_homes = [], {}, {}
         for nodes, current in zip(self.holders, self.current_holders, strict=True):
             connected = [
                 node
@@ -63,19 +76,31 @@ class MeshState:
         return after
 
     def list_unreadable_homes(self, client: int) -> set[int]:
+        """Without its home, a fragment needs all candidates: the home may be writing to any one."""
         component = self.components.get(client, -1)
         if component not in self.unreadable_homes:
             self.unreadable_homes[component] = {
                 home
-                for home, nodes in enumerate(self.current_holders)
-                if component not in map(self.components.get, nodes)
+                for home, *candidates in self.holders
+                if self.components.get(home) != component
+                and set(map(self.components.get, candidates)) != {component}
             }
         return self.unreadable_homes[component]
 
+    def list_copyless_homes(self, client: int) -> set[int]:
+        """Lists the homes of which `client` reaches no current copy, provably current or not."""
+        component = self.components.get(client, -1)
+        if component not in self.copyless_homes:
+            self.copyless_homes[component] = {
+                home
+                for home, nodes in enumerate(self.current_holders)
+                if component not in map(self.components.get, nodes)
+            }
+        return self.copyless_homes[component]
+
     def is_readable(self, client: int, homes: list[int] | None) -> bool:
         """`homes` is None for all."""
-        unreadable = self.list_unreadable_homes(client)
-        return not unreadable if homes is None else unreadable.isdisjoint(homes)
+        return avoids_homes(homes, self.list_unreadable_homes(client))
 
     def is_writable(self, home: int) -> bool:
         return home in self.components and any(
@@ -83,6 +108,10 @@ class MeshState:
             and (min(home, node), max(home, node)) not in self.down_targets
             for node in self.holders[home][1:]
         )
+
+
+def avoids_homes(homes: list[int] | None, excluded_homes: set[int]) -> bool:
+    return not excluded_homes if homes is None else excluded_homes.isdisjoint(homes)
 
 
 def build_initial_state(
@@ -118,18 +147,32 @@ class Availability:
         for _, target, state in changes:
             self.states.append(self.states[-1].apply_fault(target, state))
 
-    def is_answerable(
+    def assess_statement(
         self, node: int, statement: Record, elapsed_seconds: float
-    ) -> bool:
-        """Returns whether it was so from the submission of `statement` until its end."""
+    ) -> Assessment:
+        """A query of the class selected needs only its own node."""
         start = statement["offset_seconds"]
+        end = start + elapsed_seconds
         first = bisect.bisect(self.offsets, start - CLOCK_TOLERANCE_SECONDS)
-        last = bisect.bisect(
-            self.offsets, start + elapsed_seconds + CLOCK_TOLERANCE_SECONDS
-        )
-        return all(
-            state.is_writable(node)
-            if "row_count" in statement
-            else state.is_readable(node, statement["required_nodes"])
-            for state in self.states[first : last + 1]
+        last = bisect.bisect(self.offsets, end + CLOCK_TOLERANCE_SECONDS)
+        is_selection = statement.get("class") == "selected"
+        homes = [node] if is_selection else statement.get("required_nodes")
+        unanswerable_offsets, has_current_copies = [], True
+        unreadable_homes: set[int] = set()
+        for index in range(first, last + 1):
+            state = self.states[index]
+            if "row_count" in statement:
+                is_answerable = has_copies = state.is_writable(node)
+            else:
+                is_answerable = state.is_readable(node, homes)
+                has_copies = avoids_homes(homes, state.list_copyless_homes(node))
+                unreadable_homes |= state.list_unreadable_homes(node)
+            has_current_copies &= has_copies
+            if not is_answerable:
+                unanswerable_offsets.append(max(start, self.offsets[index - 1]))
+        return Assessment(
+            not unanswerable_offsets,
+            has_current_copies,
+            end - min(unanswerable_offsets, default=end),
+            unreadable_homes,
         )

@@ -70,6 +70,18 @@ def read_measurements(path: Path) -> list[Measurement]:
     return [Measurement(**json.loads(line)) for line in lines]
 
 
+def check_selection(
+    query: Record, cursor: psycopg.Cursor, seconds: float
+) -> Measurement:
+    """The rows of each home that the answer names must be complete. The record lists the other homes."""
+    homes = {row[0] for row in cursor.fetchall()}
+    if homes:
+        cursor.scroll(0, mode="absolute")
+    query["omitted_nodes"] = sorted({row[0] for row in query["expected"]} - homes)
+    expected = [row for row in query["expected"] if row[0] in homes]
+    return check_result(query | {"expected": expected}, cursor, seconds)
+
+
 def is_idle(connection: psycopg.Connection) -> bool:
     """A connection to a node that has stopped is readable."""
     poller = select.poll()
@@ -148,12 +160,18 @@ class Client:
             result, entry = self.submit_statement(query)
 
         def record_outcome() -> None:
-            measurement = check_result(query, result, entry.elapsed_seconds)
+            if query["class"] == "selected" and isinstance(result, psycopg.Cursor):
+                measurement = check_selection(query, result, entry.elapsed_seconds)
+            else:
+                measurement = check_result(query, result, entry.elapsed_seconds)
             measurement.rounds, measurement.attempt_count = (
                 entry.rounds,
                 entry.attempt_count,
             )
             measurement.query = query | self.describe(measurement)
+            nodes = measurement.query.get("omitted_readable_nodes")
+            if nodes and measurement.outcome == "exact":
+                measurement.outcome = f"OMITS the readable homes {', '.join(nodes)}"
             append_measurement(self.output_path, measurement)
 
         # Checking a large result, or many at once, holds the interpreter's lock, which would delay other statements.

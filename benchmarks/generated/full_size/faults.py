@@ -7,19 +7,20 @@ from random import Random
 
 import networkx
 
-from full_size.availability import Fault, Link, MeshState
+from full_size.availability import STARTUP_SECONDS, Fault, Link, MeshState
 from full_size.grid import Grid
 
 AREA_FRACTION = 1 / 3
 DOWN_LINK_FRACTION, DOWN_NODE_FRACTION = 0.2, 0.05
 NODE_CHANGE_INTERVAL_SECONDS = 10
 DAMAGE_SECONDS, SETTLING_SECONDS = 5, 30
-# In this last part of a storm, faults may cut off all copies of a fragment.
+# This last part of a storm begins with an unreadable fragment, and any fault may add one.
 UNRESTRICTED_FRACTION = 0.25
 BLACKOUT_SECONDS, RESTART_SECONDS, RECOVERY_SECONDS = 20, 60, 120
 REPAIR_DELAY_SECONDS = 12
 LINK_FAULT_STATES = ("silent", "reset")
 BASELINE_SECTION, STORM_SECTION = "Damaged mesh", "Storm"
+UNRESTRICTED_SECTION = "Storm with unreadable fragments"
 
 
 @dataclass
@@ -59,13 +60,18 @@ class FaultPlanner:
         state: str = "",
         keeps_copies: bool = True,
     ) -> int | Link | None:
-        """With `keeps_copies`, every control centre still reaches a current copy of every fragment."""
+        """With `keeps_copies`, every control centre can still read every fragment."""
+        before = self.state
+        for repair_offset, target, repair_state in self.faults:
+            is_starting = offset < repair_offset + STARTUP_SECONDS
+            if isinstance(target, int) and repair_state == "up" and is_starting:
+                before = before.apply_fault(target, "off")
         choices: list[int | Link] = [
             target for target in targets if target not in self.state.down_targets
         ]
         self.random.shuffle(choices)
         for target in choices:
-            after = self.state.apply_fault(target, "off")
+            after = before.apply_fault(target, "off")
             if not keeps_copies or all(
                 after.is_readable(centre, None) for centre in self.grid.control_centres
             ):
@@ -77,6 +83,18 @@ class FaultPlanner:
                 self.add_fault(offset, target, state or default_state)
                 return target
         return None
+
+    def break_pair(self, offset: float, nodes: list[int]) -> None:
+        """Stops one of `nodes` together with one of its candidates, which leaves its fragment unreadable."""
+        running_nodes = set(nodes) - self.state.down_targets
+        pairs = [
+            (home, candidate)
+            for home in nodes
+            for candidate in self.state.holders[home][1:]
+            if running_nodes.issuperset((home, candidate))
+        ]
+        for node in self.random.choice(pairs) if pairs else ():
+            self.add_fault(offset, node, "off")
 
     def repair_target(self, offset: float, targets: list[int] | list[Link]) -> None:
         if choices := [
@@ -111,8 +129,11 @@ class FaultPlanner:
         for index, targets in enumerate(damage):
             self.break_target(DAMAGE_SECONDS * index / len(damage), targets)
         start = SETTLING_SECONDS + self.duration / 2
+        restricted_seconds = round((1 - UNRESTRICTED_FRACTION) * self.duration)
         for second in range(round(self.duration)):
-            keeps_copies = second < (1 - UNRESTRICTED_FRACTION) * self.duration
+            keeps_copies = second < restricted_seconds
+            if second == restricted_seconds:
+                self.break_pair(start + second, nodes)
             for targets, interval in (
                 (links, 1),
                 (nodes, NODE_CHANGE_INTERVAL_SECONDS),
@@ -128,6 +149,7 @@ class FaultPlanner:
             0: "Onset",
             SETTLING_SECONDS: BASELINE_SECTION,
             start: STORM_SECTION,
+            start + restricted_seconds: UNRESTRICTED_SECTION,
         }
         schedule.storm_nodes = nodes
         return schedule

@@ -38,6 +38,7 @@ CLASS_TITLES = {
     "history": "Mergeable aggregates over the whole history",
     "series": "Windows, percentiles and self-joins by key",
     "transfer": "Queries that must move many bytes",
+    "selected": "Queries of the homes with a current copy",
 }
 # The classes of ad-hoc queries, and the shapes that only the screens show.
 VARIANT_COUNTS = {
@@ -47,6 +48,7 @@ VARIANT_COUNTS = {
     "series": 1,
     "transfer": 2,
     "panel": 1,
+    "selected": 5,
 }
 MARGINAL_SHAPES = (
     "failure_in_storm",

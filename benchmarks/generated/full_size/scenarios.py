@@ -63,6 +63,8 @@ class Scenario:
     # One INSERT a node a second.
     has_peak_writes: bool = False
     has_screens: bool = False
+    # Further queries, which select their homes by has_current_copy.
+    selections_per_minute: int = 0
 
 
 SCENARIOS = {
@@ -70,8 +72,10 @@ SCENARIOS = {
     "calm": Scenario(30),
     "peak": Scenario(300, has_peak_writes=True),
     "screens": Scenario(300, has_peak_writes=True, has_screens=True),
-    "storm": Scenario(300, has_peak_writes=True, has_screens=True),
-    "restoration": Scenario(300, has_peak_writes=True),
+    "storm": Scenario(
+        300, has_peak_writes=True, has_screens=True, selections_per_minute=60
+    ),
+    "restoration": Scenario(300, has_peak_writes=True, selections_per_minute=60),
 }
 SCENARIOS |= {name: Scenario(30) for name in FAULT_PLANS if name not in SCENARIOS}
 SCENARIO_NAMES = tuple(SCENARIOS)
@@ -88,12 +92,19 @@ def describe_statement(
         if start <= item.query["offset_seconds"]
     ]
     node = grid.names.index(item.query["node"])
-    return {
+    assessment = availability.assess_statement(node, item.query, item.elapsed_seconds)
+    record: Record = {
         "section": titles[-1] if titles else "",
         # A load is repeated until it succeeds.
-        "is_answerable": item.query["class"] == "load"
-        or availability.is_answerable(node, item.query, item.elapsed_seconds),
+        "is_answerable": item.query["class"] == "load" or assessment.is_answerable,
     }
+    if not record["is_answerable"]:
+        record["has_current_copies"] = assessment.has_current_copies
+        record["unanswerable_seconds"] = assessment.unanswerable_seconds
+    if omitted_nodes := item.query.get("omitted_nodes"):
+        unreadable_nodes = {grid.names[home] for home in assessment.unreadable_homes}
+        record["omitted_readable_nodes"] = sorted(set(omitted_nodes) - unreadable_nodes)
+    return record
 
 
 class ScenarioRunner:
@@ -167,6 +178,15 @@ class ScenarioRunner:
             queries[index::QUERY_PROCESS_COUNT].copy
             for index in range(QUERY_PROCESS_COUNT)
         ]
+        if selections := schedule_queries(
+            self.queries,
+            scenario.selections_per_minute,
+            duration,
+            seed,
+            Random(),
+            {"selected": 1},
+        ):
+            schedules.append(selections.copy)
         first_shift = Random().randrange(1000)
         for index in range(SCREEN_PROCESS_COUNT * scenario.has_screens):
             screens = range(index, SCREEN_COUNT, SCREEN_PROCESS_COUNT)
@@ -185,6 +205,8 @@ class ScenarioRunner:
     def run_first_runs(self, output_path: Path, start_time: float) -> None:
         time.sleep(max(0, start_time - time.monotonic()))
         for query, *_ in group_by_shape(self.queries):
+            if query["class"] == "selected":
+                continue
             query = query | {"offset_seconds": time.monotonic() - start_time}
             try:
                 measurement = measure_alone(self.cluster, query, reads_trace=True)

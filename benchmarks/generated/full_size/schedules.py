@@ -68,12 +68,13 @@ def schedule_queries(
     duration_seconds: float,
     seed: int,
     text_random: Random,
+    percentages: dict[str, int] = CLASS_PERCENTAGES,
 ) -> list[Record]:
     """Poisson arrivals, of which `seed` decides everything but the microseconds of the literals."""
     random = Random(seed)
     classes = [
         name
-        for name, percentage in CLASS_PERCENTAGES.items()
+        for name, percentage in percentages.items()
         for _ in range(percentage)
         if any(query["class"] == name for query in queries)
     ]
@@ -83,7 +84,7 @@ def schedule_queries(
         )
         for name in dict.fromkeys(classes)
     }
-    count = round(per_minute * duration_seconds / 60)
+    count = round(per_minute * duration_seconds / 60) if classes else 0
     selected = [
         next(variants[classes[index * len(classes) // count]]) for index in range(count)
     ]

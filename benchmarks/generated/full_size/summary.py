@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from measure import Measurement
 from report import get_percentile
 
-from full_size.faults import BASELINE_SECTION, STORM_SECTION
+from full_size.faults import BASELINE_SECTION, STORM_SECTION, UNRESTRICTED_SECTION
 from full_size.queries import CLASS_TITLES
 
 SHORT_LIMIT_SECONDS = 1
@@ -24,12 +24,18 @@ LEGEND = (
 )
 
 
+def is_late_refusal(item: Measurement) -> bool:
+    seconds: float = item.query.get("unanswerable_seconds", 0)
+    return item.outcome != "exact" and seconds > REFUSAL_SECONDS
+
+
 def list_misses(measurements: list[Measurement]) -> list[Measurement]:
-    """A statement that was not answerable may be refused."""
+    """A statement that was not answerable may be refused, within REFUSAL_SECONDS of becoming so."""
     return [
         item
         for item in measurements
         if item.outcome == "WRONG"
+        or is_late_refusal(item)
         or item.outcome != "exact"
         and item.query.get("is_answerable", True)
     ]
@@ -94,6 +100,9 @@ def list_class_rows(measurements: list[Measurement]) -> Iterator[list[str]]:
         ("load", "Loads, with retries"),
     ):
         groups[title] = [item for item in answerable if item.query["class"] == name]
+    groups["Not counted as answerable: only one of two candidates was reachable"] = [
+        item for item in measurements if item.query.get("has_current_copies")
+    ]
     return (format_class_row(title, items) for title, items in groups.items() if items)
 
 
@@ -169,7 +178,7 @@ def format_unanswerable(measurements: list[Measurement]) -> Iterator[str]:
         if items:
             yield (
                 f"{len(items)} further {kind} were not answerable throughout. Of those, {len(times)} failed, "
-                f"{sum(seconds > REFUSAL_SECONDS for seconds in times)} after over {REFUSAL_SECONDS} s, "
+                f"{sum(map(is_late_refusal, items))} over {REFUSAL_SECONDS} s after they became unanswerable, "
                 f"and the last after {max(times, default=0):.1f} s."
             )
 
@@ -198,9 +207,10 @@ def compare_with_baseline(measurements: list[Measurement]) -> Iterator[str]:
             and item.query["is_answerable"]
             and "row_count" not in item.query
         ):
-            sections[item.query["section"]][
-                item.query["class"], item.query["shape"]
-            ].append(item.get_latency())
+            section = item.query["section"].replace(UNRESTRICTED_SECTION, STORM_SECTION)
+            sections[section][item.query["class"], item.query["shape"]].append(
+                item.get_latency()
+            )
     for kind, classes in (("ad-hoc queries", CLASS_TITLES), ("panels", ["panel"])):
         storm = {
             key: times
