@@ -30,8 +30,8 @@ def list_query_warnings(dsn):
     return warnings
 
 
-def test_status_names_the_command_that_restores_every_row(start_cluster):
-    cluster = start_cluster(5)
+def restart_without_one_node(cluster):
+    """Returns the node that stays off, and the indexes of the others."""
     for index in range(5):
         cluster.run_sql(index, "INSERT INTO readings VALUES (0, -1)")
     # The farthest node is never on the only path between two others.
@@ -43,14 +43,20 @@ def test_status_names_the_command_that_restores_every_row(start_cluster):
     survivors = [i for i, node in enumerate(cluster.nodes) if node["id"] != lost_node]
     for index in survivors:
         cluster.start_process(cluster.nodes[index]["command"])
+    return lost_node, survivors
 
-    dsn = cluster.nodes[0]["dsn"]
-    wait_until(lambda: find_lost_nodes(dsn) == [lost_node])
-    run_cutwise("recover", "--dsn", dsn, "--lost", lost_node)
+
+def check_every_row(cluster, survivors):
     for index in survivors:
         wait_until(lambda index=index: cluster.check_health(index, "ready"))
         cluster.run_sql(index, "INSERT INTO readings VALUES (0, -1)")
     assert cluster.run_sql(0, "SELECT count(*) FROM readings WHERE kwh = -1") == [(9,)]
+
+
+def test_blackout_ends_without_a_command(start_cluster):
+    cluster = start_cluster(5)
+    _, survivors = restart_without_one_node(cluster)
+    check_every_row(cluster, survivors)
 
 
 def test_loss_of_a_node_with_its_replica_needs_force_and_warns(start_cluster):

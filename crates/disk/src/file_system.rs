@@ -16,7 +16,8 @@ use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
 use crate::mapping::MappedFile;
-use crate::{Disk, FileReader};
+use crate::stamp::compute_directory_id;
+use crate::{Disk, FileReader, FileStamp};
 
 /// The error number of an unreadable sector, which has no stable `ErrorKind`.
 const EIO: i32 = 5;
@@ -32,6 +33,7 @@ pub struct FileSystemDisk {
     path: PathBuf,
     /// Holds an exclusive lock, so that two processes never share a data directory.
     directory: File,
+    directory_id: u64,
     append_handles: Mutex<HashMap<String, Arc<File>>>,
     reserve_lock: Mutex<()>,
 }
@@ -41,9 +43,11 @@ impl FileSystemDisk {
     pub fn open(path: impl Into<PathBuf>) -> Result<Self> {
         let path = path.into();
         let directory = lock_directory(&path).map_err(convert_error("open", &path))?;
+        let metadata = directory.metadata().map_err(convert_error("open", &path))?;
         Ok(Self {
             path,
             directory,
+            directory_id: compute_directory_id(&metadata),
             append_handles: Mutex::default(),
             reserve_lock: Mutex::default(),
         })
@@ -115,6 +119,15 @@ impl Disk for FileSystemDisk {
         handle
             .map_or_else(|| File::open(&path)?.sync_data(), |handle| handle.sync_data())
             .map_err(convert_error("sync", &path))
+    }
+
+    fn create_stamp(&self) -> FileStamp {
+        FileStamp::from_directory(self.directory_id)
+    }
+
+    fn matches_stamp(&self, name: &str, stamp: FileStamp) -> bool {
+        let metadata = fs::symlink_metadata(self.path.join(name));
+        metadata.is_ok_and(|metadata| stamp.matches_file(self.directory_id, &metadata))
     }
 
     fn remove_file(&self, name: &str) -> Result<()> {

@@ -5,6 +5,7 @@ mod mapping;
 #[cfg(any(test, feature = "testing"))]
 mod memory;
 mod private_file;
+mod stamp;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ pub use file_system::FileSystemDisk;
 #[cfg(any(test, feature = "testing"))]
 pub use memory::{DiskImage, MemoryDisk};
 pub use private_file::{create_file_beside, persist_file, write_private_file};
+pub use stamp::FileStamp;
 
 /// The space that a file may take beyond its content.
 const FILE_OVERHEAD_BYTES: u64 = 16 << 10;
@@ -112,6 +114,13 @@ pub trait Disk: Send + Sync + 'static {
     /// Makes earlier appends durable. After an error they may be lost even if a later sync
     /// succeeds, so the caller must replace the file.
     fn sync_file(&self, name: &str) -> Result<()>;
+
+    /// Returns the stamp of a write that follows at once.
+    fn create_stamp(&self) -> FileStamp;
+
+    /// Whether the write of `stamp` was the last change of the file, which is then not a copy. It is
+    /// also false if that write began late, or the file's owner or permissions have changed since.
+    fn matches_stamp(&self, name: &str, stamp: FileStamp) -> bool;
 
     /// Removes a file if it exists. The file may reappear after a power loss.
     fn remove_file(&self, name: &str) -> Result<()>;

@@ -11,7 +11,7 @@ use cutwise_runtime::trace::measure_disk_access;
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{Disk, FileReader};
+use crate::{Disk, FileReader, FileStamp};
 
 #[derive(Default)]
 pub struct MemoryDisk {
@@ -25,11 +25,13 @@ pub struct MemoryDisk {
 #[derive(Clone, Default)]
 pub struct DiskImage {
     files: BTreeMap<String, MemoryFile>,
+    directory_id: u64,
 }
 
 #[derive(Default)]
 struct State {
     image: DiskImage,
+    max_directory_id: u64,
     is_full: bool,
     capacity: Option<u64>,
     reserved_bytes: u64,
@@ -121,7 +123,15 @@ impl MemoryDisk {
         self.state.lock().image.clone()
     }
 
+    /// Simulates a copy of the files into an empty directory, so that none matches its stamp.
     pub fn restore_image(&self, image: DiskImage) {
+        let mut state = self.state.lock();
+        state.max_directory_id = state.max_directory_id.max(image.directory_id) + 1;
+        state.image = DiskImage { directory_id: state.max_directory_id, ..image };
+    }
+
+    /// Simulates the rollback of the block device to `image`, which no file shows.
+    pub fn restore_snapshot(&self, image: DiskImage) {
         self.state.lock().image = image;
     }
 
@@ -225,6 +235,14 @@ impl Disk for MemoryDisk {
         }
         file.synced_length = file.content.len();
         result
+    }
+
+    fn create_stamp(&self) -> FileStamp {
+        FileStamp { directory_id: self.state.lock().image.directory_id, unix_time_ms: 0 }
+    }
+
+    fn matches_stamp(&self, _name: &str, stamp: FileStamp) -> bool {
+        stamp == self.create_stamp()
     }
 
     fn remove_file(&self, name: &str) -> Result<()> {

@@ -1,15 +1,19 @@
-//! Warns of fragments that may lack acknowledged writes since a forced recovery.
+//! Warns of fragments that may lack acknowledged writes since a forced recovery or a rollback.
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::{CatalogChange, RecoveryChange};
 use cutwise_types::{Error, NodeSet, Result, SqlState};
+use tokio::time::sleep;
 
 use crate::catalog_barrier::run_catalog_barrier;
 use crate::lost_nodes::find_nodes;
 use crate::{Node, Session, StatementResult};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn list_scanned_homes(plan: &Plan) -> NodeSet {
     plan.list_scans().iter().fold(NodeSet::new(), |homes, scan| homes.union(&scan.homes))
@@ -23,6 +27,29 @@ pub(crate) async fn track_incomplete_homes(node: &Node, homes: &mut NodeSet) -> 
         *homes = homes.union(&snapshots.borrow_and_update().list_incomplete_homes());
         if snapshots.changed().await.is_err() {
             return pending().await;
+        }
+    }
+}
+
+/// Makes answers warn of each home that has continued on an old disk, once a replica proves that.
+pub(crate) async fn record_rolled_back_homes(node: &Node) {
+    loop {
+        let home = node.store.wait_for_rolled_back_home().await;
+        let record_loss = || async {
+            let catalog = node.catalog.refresh().await?;
+            if catalog.topology.contains(home)
+                && !catalog.recovery.possible_losses.contains_key(&home)
+            {
+                tracing::error!(
+                    home = catalog.topology.get_name(home),
+                    "a node has continued on an old disk, without writes that this replica has"
+                );
+                node.catalog.propose(catalog.plan_permanent_loss(home)?).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        while record_loss().await.is_err() {
+            sleep(RETRY_INTERVAL).await;
         }
     }
 }

@@ -12,6 +12,7 @@ pub enum PlantedFault {
     MissingFence,
     UncheckedRegistration,
     LateJoin,
+    TrustedLogCopy,
 }
 
 #[cfg(not(feature = "planted-faults"))]
@@ -30,7 +31,7 @@ mod selection {
     use super::PlantedFault;
 
     const VARIABLE_NAME: &str = "CUTWISE_PLANTED_FAULT";
-    const FAULT_NAMES: [(&str, PlantedFault); 7] = [
+    const FAULT_NAMES: [(&str, PlantedFault); 8] = [
         ("skipped-sync", PlantedFault::SkippedSync),
         ("duplicate-partial", PlantedFault::DuplicatePartial),
         ("dropped-partial", PlantedFault::DroppedPartial),
@@ -38,6 +39,7 @@ mod selection {
         ("missing-fence", PlantedFault::MissingFence),
         ("unchecked-registration", PlantedFault::UncheckedRegistration),
         ("late-join", PlantedFault::LateJoin),
+        ("trusted-log-copy", PlantedFault::TrustedLogCopy),
     ];
 
     static PROCESS_FAULT: LazyLock<Option<PlantedFault>> = LazyLock::new(|| {

@@ -40,6 +40,11 @@ fn old_disks_hide_only_writes_that_no_reachable_disk_knows_of() {
 }
 
 #[test]
+fn district_continues_without_an_absent_node_or_refuses() {
+    check_simulation("--schedule=absent-node --seed-count=48");
+}
+
+#[test]
 fn promises_hold_in_recoveries_with_a_cluster_id() {
     check_simulation("--schedule=recovery-with-cluster-id --seed-count=84");
 }
@@ -72,6 +77,7 @@ fn each_planted_fault_is_caught() {
         ("missing-fence", "", "not one snapshot"),
         ("unchecked-registration", " --schedule=new-keys", "wrong answer"),
         ("late-join", " --schedule=shared-runs", "lacks acknowledged write"),
+        ("trusted-log-copy", " --schedule=absent-node", "lacks acknowledged write"),
     ] {
         let catches_fault = |&seed: &u64| {
             run_simulation(&format!("--first-seed={seed}{options}"), Some(fault))

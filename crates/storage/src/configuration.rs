@@ -102,6 +102,37 @@ impl StoreConfiguration {
         (position.incarnation <= handover.position.incarnation).then_some(handover)
     }
 
+    /// Whether a handover has replaced the list of the copy on `node` at `position`. A dropped candidate
+    /// may have the first entry of a later incarnation, which the home had not logged when it crashed.
+    pub(crate) fn is_list_superseded(
+        &self,
+        home: NodeId,
+        node: NodeId,
+        position: Position,
+    ) -> bool {
+        self.find_handover(home, position).is_some()
+            || self.handovers.get(&home).is_some_and(|handover| {
+                !handover.candidates.contains(&node)
+                    && position.sequence <= handover.position.sequence + 1
+                    && position.incarnation - handover.position.incarnation
+                        < PossibleLoss::INCARNATION_MARGIN
+            })
+    }
+
+    /// Whether `home` is replacing its candidates, or has continued without `node`.
+    pub(crate) fn are_reads_revoked(&self, home: NodeId, node: NodeId) -> bool {
+        self.seals.get(&home).is_some_and(|seal| seal.are_reads_revoked)
+            || self.is_dropped_by_handover(home, node)
+    }
+
+    pub(crate) fn is_dropped_by_handover(&self, home: NodeId, node: NodeId) -> bool {
+        !self.get_candidates(home).contains(&node)
+            && self
+                .handovers
+                .get(&home)
+                .is_some_and(|handover| handover.dropped_nodes.contains(node))
+    }
+
     /// Returns the possible loss of `home`, unless a copy at `position` is past its fork.
     pub(crate) fn find_open_loss(&self, home: NodeId, position: Position) -> Option<&PossibleLoss> {
         self.possible_losses.get(&home).filter(|loss| loss.is_open_at(position))

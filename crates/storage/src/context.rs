@@ -7,7 +7,7 @@ use cutwise_disk::Disk;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::Topology;
 use cutwise_transport::{Class, Mesh, Service};
-use cutwise_types::{Error, NodeId, Result, SqlState};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::fragment::Fragment;
+use crate::monitor::Monitor;
 use crate::protocol::{CandidateReport, Request};
 use crate::space::DiskSpace;
 use crate::{StoreConfiguration, compute_max_lease};
@@ -40,6 +41,8 @@ pub(crate) struct Context {
     /// Notified when a copy needs a new [`StoreConfiguration::quorum_read`].
     pub quorum_read_request: Notify,
     pub diverged_copy_notification: Notify,
+    /// The homes whose disks a copy on this node has shown to be old, until the catalog records that.
+    pub rolled_back_homes: Monitor<NodeSet>,
     configuration: Mutex<Arc<StoreConfiguration>>,
     /// The longest lease, and the topology that it was computed for.
     max_lease: Mutex<(Arc<Topology>, Duration)>,
@@ -71,6 +74,7 @@ impl Context {
             nonce,
             quorum_read_request: Notify::new(),
             diverged_copy_notification: Notify::new(),
+            rolled_back_homes: Monitor::new(NodeSet::new()),
             configuration: Mutex::new(Arc::new(configuration)),
             max_lease: Mutex::new((topology, max_lease)),
         }

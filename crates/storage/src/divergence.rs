@@ -106,6 +106,15 @@ pub(crate) async fn save_diverged_rows(
     let id = xxh3_64(&encode_message(&(context.node, position, &row_counts)));
     let has_lost_entries =
         !fragment.tables.is_empty() && !successor.descends_from(&fragment.describe_lineage());
+    // Only a rollback of the home's device that no reachable node could reveal leads to such a handover.
+    let synced_position = position.min(copy.read_state().log.condition.home_position);
+    let handover = configuration.find_handover(copy.home, position);
+    if handover.is_some_and(|handover| handover.position < synced_position)
+        && successor.ends_before(synced_position)
+        && !configuration.possible_losses.contains_key(&copy.home)
+    {
+        context.rolled_back_homes.update_value(|homes| homes.insert(copy.home));
+    }
     if row_counts.is_empty() && !has_lost_entries
         || copy.read_state().log.condition.saved_rows_id == Some(id)
     {

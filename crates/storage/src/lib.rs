@@ -38,6 +38,7 @@ pub use cutwise_disk::{DiskImage, MemoryDisk};
 pub use cutwise_types::Position;
 pub use divergence::{DivergedCopy, DivergedRows, DivergenceKind};
 pub use fragment::keys::{check_added_key, create_duplicate_key_error, find_rows_by_key};
+pub use home::absent_candidate::HandoverProof;
 #[cfg(feature = "testing")]
 pub use local::loader::read_watermark;
 pub use pin::{Fence, Pin, compute_max_lease};

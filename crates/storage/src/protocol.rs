@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cutwise_segment::SegmentId;
-use cutwise_types::TableId;
+use cutwise_types::{NodeId, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
@@ -62,12 +62,20 @@ pub(crate) enum Request {
     /// Returns the [`Lineage`](crate::fragment::lineage::Lineage) of a reconciled home, or of a copy
     /// that is not behind `minimum`.
     DescribeLineage { minimum: Position },
-    /// From the home to its witness. Returns once the position is durable.
-    RecordWatermark(Position),
+    /// From the home to its witness. Returns once the report is durable.
+    RecordWatermark(WatermarkReport),
     /// From a candidate. Succeeds if the home grants a read lease.
     RenewReadLease { catalog_version: u64 },
     /// Returns the ranges of row ids that the parts of a table span, also if the receiver has no copy.
     ListStoredIds(TableId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WatermarkReport {
+    /// The last confirmed entry.
+    pub position: Position,
+    /// The last entry that each candidate has synced.
+    pub acknowledged_positions: Vec<(NodeId, Position)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +88,8 @@ pub(crate) struct AppendRequest {
     pub is_synced: bool,
     /// The last entry in the home's file. Unlike `is_synced`, it counts no pending configuration.
     pub durable_position: Option<Position>,
+    /// See [`Vicinity`](crate::local::log_format::Vicinity).
+    pub is_unwitnessed: bool,
     /// The segments of the unconfirmed entries. A candidate that lacks one refuses the request.
     pub required_segments: Vec<SegmentId>,
 }
@@ -96,6 +106,8 @@ pub(crate) struct CandidateReport {
     /// Whether the copy has freed a table that its catalog has, so that it would ignore entries.
     pub needs_manifest: bool,
     pub has_seal: bool,
+    /// Whether the home is continuing without the candidate that has asked for the report.
+    pub is_requester_revoked: bool,
     /// The version of the current seal, if the copy was reconciled when that seal became durable.
     pub seal_version: Option<u64>,
     /// No query has read a later entry on this node. Valid only if the copy is reconciled.

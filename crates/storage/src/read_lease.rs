@@ -93,7 +93,7 @@ pub(crate) fn grant_read_lease(
         let message = format!("the catalog version is {catalog_version}, expected {own_version}");
         return Err(create_refusal(message));
     }
-    if copy.read_state().get_home().announced_neighbours != neighbours {
+    if copy.read_state().log.vicinity.announced_neighbours != neighbours {
         copy.update_state(|state| state.handle_topology_announcement(neighbours));
     }
     Ok(())

@@ -110,8 +110,8 @@ impl Store {
                 copy.update_state(|state| state.handle_probe_request(source));
                 encode_reply(())
             }
-            Request::RecordWatermark(position) if is_from_home => {
-                copy.update_state(|state| state.log.raise_watermark(position));
+            Request::RecordWatermark(report) if is_from_home => {
+                copy.update_state(|state| state.handle_watermark_report(report));
                 encode_reply(copy.wait_for_sync().await?)
             }
             Request::RenewReadLease { catalog_version } if is_to_home => {

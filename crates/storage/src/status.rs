@@ -72,7 +72,7 @@ impl HandoverStatus {
             confirming_candidates: configuration
                 .get_confirming_candidates(copy.home, &state.fragment)
                 .to_vec(),
-            announced_neighbours: home.announced_neighbours.clone(),
+            announced_neighbours: state.log.vicinity.announced_neighbours.clone(),
             handover_position: find_handover_position(context, &state),
             last_position: state.get_last_position(),
         }

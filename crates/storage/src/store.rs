@@ -37,8 +37,8 @@ use crate::seal::record_seals;
 use crate::space::{check_own_space, manage_space};
 use crate::succession::StoredIncarnations;
 use crate::{
-    BulkLoad, CopyStatus, HandoverStatus, LossRisk, Pin, Position, StagedDeletion, StagedRows,
-    StoreConfiguration, SurvivingCopies, WriteGuard, home, replica, survey, survivors,
+    BulkLoad, CopyStatus, HandoverProof, HandoverStatus, LossRisk, Pin, Position, StagedDeletion,
+    StagedRows, StoreConfiguration, SurvivingCopies, WriteGuard, home, replica, survey, survivors,
 };
 
 const MAX_PIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -191,6 +191,25 @@ impl Store {
         replica::reader::find_final_position(&self.shared.context, &copy, seal_version).await
     }
 
+    /// Like [`Self::find_final_position`], for candidates that have restarted. Without a `seal_version`,
+    /// it only tests whether a seal could be finished.
+    pub async fn prove_final_position(
+        &self,
+        home: NodeId,
+        seal_version: Option<u64>,
+    ) -> Result<Position> {
+        survivors::prove_final_position(&self.shared.context, &*self.find_copy(home)?, seal_version)
+            .await
+    }
+
+    /// Returns the position of a handover for this restarted home, one of whose candidates is
+    /// unreachable. Fails with 57P03 unless the other logs prove that it lacks no acknowledged write.
+    pub async fn prove_handover_position(&self) -> Result<HandoverProof> {
+        let context = &self.shared.context;
+        home::absent_candidate::prove_handover_position(context, &self.open_copy(context.node))
+            .await
+    }
+
     pub fn get_handover_status(&self) -> HandoverStatus {
         let context = &self.shared.context;
         HandoverStatus::from_copy(context, &self.open_copy(context.node))
@@ -265,6 +284,22 @@ impl Store {
                     || report.candidates == [node]
                     || context.is_lost(home))
         })
+    }
+
+    /// Logs the `position` of this home's finished seal, which it is about to lift. A later process
+    /// then knows that a candidate may still serve that seal.
+    pub async fn record_own_seal(&self, position: Position) -> Result<()> {
+        let copy = self.open_copy(self.shared.context.node);
+        copy.update_state(|state| state.log.raise_watermark(position));
+        copy.wait_for_sync().await
+    }
+
+    /// Returns the next home whose handover has left out an entry that it had synced and sent here.
+    pub async fn wait_for_rolled_back_home(&self) -> NodeId {
+        let homes = &self.shared.context.rolled_back_homes;
+        let home = homes.wait_until(|homes| homes.first().into()).await;
+        homes.update_value(|homes| homes.remove(home));
+        home
     }
 
     /// Tells this home that no earlier process acknowledged an entry after `position`.

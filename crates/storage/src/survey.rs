@@ -30,12 +30,20 @@ pub(crate) struct CopyReport {
     pub position: Position,
     /// The fragment's log once reached this position.
     pub watermark: Position,
+    /// Whether this node has seen a finished seal or a handover of the incarnation of `position`.
+    pub has_ended_incarnation: bool,
+    /// See [`Vicinity`](crate::local::log_format::Vicinity).
+    pub acknowledged_positions: BTreeMap<NodeId, Position>,
     /// The candidate list in the log.
     pub candidates: Vec<NodeId>,
     /// Whether the values of all live rows are durable.
     pub is_complete: bool,
     pub missing_row_count: u64,
     pub integrity: Integrity,
+    /// See [`LogState::is_original`](crate::local::log_writer::LogState::is_original).
+    pub is_original: bool,
+    /// See [`Vicinity`](crate::local::log_format::Vicinity).
+    pub is_unwitnessed: bool,
     /// Whether the disk cannot be an older copy: it has reconciled in this process, or had when the
     /// current seal began.
     pub is_current: bool,
@@ -68,10 +76,15 @@ impl CopyReport {
             remaining_fence_lease: copy.fences.read_value().compute_remaining_lease(),
             watermark: state.log.get_bounds().watermark.max(state.fragment.position),
             position: state.fragment.position,
+            has_ended_incarnation: state.log.get_bounds().watermark.incarnation
+                >= state.fragment.position.incarnation,
+            acknowledged_positions: state.log.vicinity.acknowledged_positions.clone(),
             candidates: state.fragment.candidates.clone(),
             is_complete: state.count_undurable_rows() == 0 && state.log.error.is_none(),
             missing_row_count: state.fragment.count_missing_rows(),
             integrity: state.log.condition.integrity,
+            is_original: state.log.is_original(),
+            is_unwitnessed: state.log.vicinity.is_unwitnessed,
             is_current: state.is_reconciled()
                 || seal_version.is_some() && seal_version == state.log.get_bounds().seal_version,
             required_candidates: match home == context.node {
@@ -80,15 +93,32 @@ impl CopyReport {
             },
         }
     }
+
+    /// Whether the log has every entry that it has synced, unless its device was rolled back.
+    fn is_verified(&self) -> bool {
+        self.is_original || self.is_current && self.integrity == Integrity::Intact
+    }
+
+    /// Whether the log is verified, and the witnesses would reveal a rollback of its device.
+    pub fn is_conclusive(&self) -> bool {
+        self.is_verified() && (self.is_current || !self.is_unwitnessed)
+    }
 }
 
-/// Returns those of `nodes` that did not report an intact log.
+/// Returns those of `nodes` that did not report a log that is intact, is no copy of a file, and has
+/// every entry that a witness knows it to have synced.
 pub(crate) fn list_unverified_nodes(
     reports: &BTreeMap<NodeId, CopyReport>,
     nodes: &NodeSet,
 ) -> NodeSet {
-    let is_intact = |report: &CopyReport| report.integrity == Integrity::Intact;
-    nodes.iter().filter(|node| !reports.get(node).is_some_and(is_intact)).collect()
+    let is_verified = |node: &NodeId| {
+        let acknowledged =
+            reports.values().filter_map(|other| other.acknowledged_positions.get(node)).max();
+        reports.get(node).is_some_and(|report| {
+            report.is_verified() && (report.is_current || acknowledged <= Some(&report.position))
+        })
+    };
+    nodes.iter().filter(|node| !is_verified(node)).collect()
 }
 
 /// Returns the reports of those `nodes` that reply.

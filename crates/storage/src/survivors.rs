@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cutwise_transport::Class;
 use cutwise_types::{NodeId, NodeSet, Position, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::StoreConfiguration;
-use crate::context::{Context, create_refusal};
+use crate::context::{CALL_TIMEOUT, Context, create_refusal};
 use crate::divergence::request_lineage;
 use crate::home::witness::list_witnesses;
+use crate::local::LocalCopy;
+use crate::protocol::Request;
+use crate::replica::pull_entries;
 use crate::survey::{CopyReport, describe_copies, list_unverified_nodes};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,6 +30,9 @@ pub struct SurvivingCopies {
     pub risk: Option<LossRisk>,
     /// The seal that all surviving candidates have stored, which makes `position` final.
     pub seal_version: Option<u64>,
+    /// If the logs and all witnesses prove without an operator that there is no risk, the candidates
+    /// that may have confirmed the last entry, each with its position.
+    proof: Option<BTreeMap<NodeId, Position>>,
 }
 
 /// Why the surviving copies of a fragment may lack acknowledged writes.
@@ -97,7 +104,7 @@ pub(crate) async fn find_surviving_copies(
     let seal = configuration.seals.get(&home).copied().unwrap_or_default();
     let survivors = context.mesh.get_topology().list_nodes().difference(lost_nodes);
     let listed = configuration.get_candidates(home);
-    let witnesses = list_witnesses(context, home, listed);
+    let mut witnesses = list_witnesses(context, home, listed);
     let mut candidates: NodeSet = listed.iter().copied().collect();
     loop {
         let nodes = candidates.union(&witnesses).intersection(&survivors);
@@ -122,6 +129,7 @@ pub(crate) async fn find_surviving_copies(
         let confirming = list_confirming_nodes(&configuration, home, position, logged);
         if !confirming.is_subset(&candidates) {
             candidates = candidates.union(&confirming);
+            witnesses.extend(list_witnesses(context, home, logged).iter());
             continue;
         }
         let holder = best.map(|(&node, _)| node);
@@ -146,13 +154,53 @@ pub(crate) async fn find_surviving_copies(
             _ => false,
         };
         let seal_versions = required.iter().map(|node| reports[&node].seal_version);
+        let is_proven = has_all_writes
+            && reports.len() == nodes.len()
+            && configuration.find_open_loss(home, position).is_none()
+            && confirming.iter().all(|node| reports[&node].is_conclusive());
+        let list_positions =
+            || confirming.iter().map(|node| (node, reports[&node].position)).collect();
         return Ok(SurvivingCopies {
+            proof: is_proven.then(list_positions),
             position,
             holder,
             risk: (!has_all_writes).then_some(risk),
             seal_version: seal_versions.min().unwrap_or(seal.version),
         });
     }
+}
+
+/// Returns the last entry that the unreachable `home` can have confirmed, although its candidates
+/// have restarted. With a `seal_version`, that entry is final, and all candidates have synced it.
+pub(crate) async fn prove_final_position(
+    context: &Context,
+    copy: &LocalCopy,
+    seal_version: Option<u64>,
+) -> Result<Position> {
+    let lost_nodes = &context.get_configuration().lost_nodes;
+    let absent_nodes =
+        lost_nodes.iter().filter(|&node| context.is_lost(node)).chain([copy.home]).collect();
+    let SurvivingCopies { position, seal_version: stored_version, proof, .. } =
+        find_surviving_copies(context, copy.home, &absent_nodes).await?;
+    let positions = proof.filter(|_| stored_version == seal_version).unwrap_or_default();
+    let Some((&holder, _)) = positions.iter().find(|(_, other)| **other == position) else {
+        let home = context.format_names([copy.home]);
+        return Err(create_refusal(format!(
+            "the copies of node {home} do not prove its last entry"
+        )));
+    };
+    if seal_version.is_some() {
+        // The home may have crashed before its own sync.
+        pull_entries(context, copy, holder, position).await?;
+        copy.wait_for_sync().await?;
+        for (&node, _) in
+            positions.iter().filter(|&(&node, &other)| other < position && node != context.node)
+        {
+            let request = Request::CatchUp(position);
+            context.call_peer::<()>(node, copy.home, request, Class::Write, CALL_TIMEOUT).await?;
+        }
+    }
+    Ok(position)
 }
 
 /// Whether a second disk would show that one of the `confirming` candidates runs on an older copy.

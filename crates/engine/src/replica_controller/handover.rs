@@ -4,7 +4,7 @@
 //! first revokes its reads in the catalog, and continues once its read lease has expired.
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot, RecoveryChange, Seal};
-use cutwise_storage::HandoverStatus;
+use cutwise_storage::{HandoverProof, HandoverStatus};
 use cutwise_types::{NodeId, NodeSet, Result};
 use tokio::time::Instant;
 
@@ -55,7 +55,13 @@ impl Controller {
             finish_joining(&self.node, catalog, home).await?;
         }
         discard_conflicting_writes(&self.node, catalog).await?;
-        let status = self.node.store.get_handover_status();
+        let has_expired = self.has_revocation_expired();
+        let proof = self.prove_position(catalog).await;
+        let mut status = self.node.store.get_handover_status();
+        let proof = proof.filter(|proof| proof.position == status.last_position);
+        let have_reads_ended =
+            has_expired || proof.as_ref().is_some_and(|proof| proof.have_reads_ended);
+        status.handover_position = status.handover_position.or(proof.map(|proof| proof.position));
         // A home that lacked writes would have forked its log.
         if let Some(loss) = catalog.recovery.possible_losses.get(&home)
             && status.is_active
@@ -76,19 +82,18 @@ impl Controller {
             required_nodes.extend(status.confirming_candidates.iter().copied());
         }
         let reaches_all = required_nodes.iter().all(|node| self.is_reachable(node));
-        let members = required_nodes.intersection(&catalog.topology.list_nodes());
-        let reaches_members =
-            !members.is_empty() && members.iter().all(|node| self.is_reachable(node));
+        let reaches_members = required_nodes.iter().any(|node| self.is_reachable(node))
+            && required_nodes.iter().all(|node| self.is_reachable(node) || is_lost(catalog, node));
         let change = match catalog.seals.get(&home) {
             Some(&seal) if reaches_all => self.plan_lift(catalog, seal).await,
-            // A restarted home cannot hand over, but it can reconcile without a removed candidate.
+            // A restarted home cannot hand over, but it can reconcile without a lost candidate.
             Some(&seal)
                 if reaches_members && seal.position.or(status.handover_position).is_none() =>
             {
                 self.plan_lift(catalog, seal).await
             }
             Some(&seal) if catalog.are_reads_revoked(home) => {
-                self.plan_handover(catalog, &status, seal)
+                have_reads_ended.then(|| self.plan_handover(catalog, &status, seal)).flatten()
             }
             None if is_lost(catalog, home) => Some(RecoveryChange::SetLost(false).apply_to(home)),
             None if reaches_all => return Ok(!status.is_active),
@@ -105,6 +110,24 @@ impl Controller {
             }
         }
         Ok(true)
+    }
+
+    /// A restarted home without a finished seal needs a proof of its position. It is repeated in each
+    /// step, so the one for the handover follows the last read of the candidates.
+    async fn prove_position(&self, catalog: &CatalogSnapshot) -> Option<HandoverProof> {
+        let (home, store) = (self.node.get_id(), &self.node.store);
+        let status = store.get_handover_status();
+        let mut candidates =
+            status.confirming_candidates.iter().chain(catalog.get_candidates(home));
+        if status.handover_position.is_some()
+            || catalog.seals.get(&home).is_some_and(|seal| seal.position.is_some())
+            || !candidates.any(|&node| self.is_down(catalog, node, OUTAGE_DELAY))
+        {
+            return None;
+        }
+        store.wait_for_configuration(catalog.version).await;
+        let proof = store.prove_handover_position().await;
+        proof.inspect_err(|error| tracing::debug!(%error, "a handover has no proof")).ok()
     }
 
     /// An incarnation continues with any one confirming candidate, but starts only with all.
@@ -133,6 +156,10 @@ impl Controller {
                 .await
         {
             return None;
+        }
+        if let Some(position) = seal.position {
+            // A home with a failing disk still returns. Its candidates have logged the position too.
+            let _ = self.node.store.record_own_seal(position).await;
         }
         let handover_version = catalog.get_handover_version(home);
         Some(build_lift(
@@ -170,9 +197,7 @@ impl Controller {
         status: &HandoverStatus,
         seal: Seal,
     ) -> Option<CatalogChange> {
-        let position = status
-            .handover_position
-            .filter(|_| status.is_stopped && self.has_revocation_expired())?;
+        let position = status.handover_position.filter(|_| status.is_stopped)?;
         let candidates = self.choose_handover_candidates(catalog, status)?;
         let change = RecoveryChange::HandOver { seal_version: seal.version, position, candidates };
         Some(build_lift(self.node.get_id(), change))

@@ -26,6 +26,7 @@ pub(crate) use self::configuration::build_store_configuration;
 use self::configuration::run_store_configuration;
 use self::handover::Revocation;
 use crate::Node;
+use crate::loss_warnings::record_rolled_back_homes;
 
 /// An unreachable node is sealed and dropped from candidate lists after this silence. Until then,
 /// a restart of a neighbour makes a fragment unreadable; both changes are cheap to undo.
@@ -50,6 +51,7 @@ pub(crate) async fn run_replica_controller(node: Node) {
         run_store_configuration(&node),
         controller.run_steps(),
         disk_state::publish_disk_state(&node),
+        record_rolled_back_homes(&node),
         first_start::record_initialized_homes(&node),
     );
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot, MAX_CANDIDATE_COUNT, RecoveryChange};
-use cutwise_types::{NodeId, NodeSet, Result};
+use cutwise_types::{Error, NodeId, NodeSet, Position, Result, SqlState};
 
 use super::{Controller, IsWaiting, OUTAGE_DELAY, REPLACEMENT_DELAY, is_lost};
 use crate::lost_nodes::plan_final_seal;
@@ -25,8 +25,10 @@ impl Controller {
             None if catalog.unstarted_nodes.contains(home) => return Ok(false),
             None if !self.is_down(catalog, home, OUTAGE_DELAY - SEAL_LEAD_TIME) => return Ok(true),
             None => {
-                // Candidates that cannot read the fragment together could not finish the seal.
-                self.node.store.pin(home, &[], None).await?;
+                // A seal that cannot be finished would only delay the home's return.
+                if self.node.store.pin(home, &[], None).await.is_err() {
+                    self.prove_final_position(catalog, home, None).await?;
+                }
                 if catalog.is_joining(home) {
                     finish_joining(&self.node, catalog, home).await?;
                 }
@@ -34,7 +36,10 @@ impl Controller {
                 CatalogChange::BeginSeal { home }
             }
             Some(seal) if seal.position.is_none() => {
-                let position = self.node.store.find_final_position(home, seal.version).await?;
+                let position = match self.node.store.find_final_position(home, seal.version).await {
+                    Ok(position) => position,
+                    Err(_) => self.prove_final_position(catalog, home, Some(seal.version)).await?,
+                };
                 CatalogChange::FinishSeal { home, version: seal.version, position }
             }
             Some(_) => {
@@ -45,6 +50,21 @@ impl Controller {
         };
         self.node.catalog.propose(change).await?;
         Ok(false)
+    }
+
+    /// The declaration of a lost home finishes its seal itself.
+    async fn prove_final_position(
+        &self,
+        catalog: &CatalogSnapshot,
+        home: NodeId,
+        seal_version: Option<u64>,
+    ) -> Result<Position> {
+        if is_lost(catalog, home) {
+            let message = format!("node {} is declared lost", catalog.topology.get_name(home));
+            return Err(Error::new(SqlState::UNAVAILABLE, message));
+        }
+        self.node.store.wait_for_configuration(catalog.version).await;
+        self.node.store.prove_final_position(home, seal_version).await
     }
 
     /// After a forced recovery, moves the seal to a returned copy that is ahead of it, and resolves

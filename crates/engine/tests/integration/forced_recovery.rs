@@ -411,7 +411,8 @@ async fn home_on_an_old_disk_polls_the_witness_behind_a_lost_candidate() {
     cluster.crash_node(home);
     cluster.crash_node(first);
     cluster.network.heal_all();
-    restart_on_images(&cluster, vec![(home, image)]).await;
+    cluster.get_disk(home).restore_snapshot(image);
+    return_node(&cluster, home).await;
     let script = format!(
         "3: ALTER CLUSTER DECLARE LOST '{}' => ALTER CLUSTER
          3: {COUNT} => 57P03 s000
@@ -465,8 +466,7 @@ async fn old_disk_of_the_only_replica_of_a_lost_leaf_needs_force() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "actual: ALTER CLUSTER")]
-async fn known_bug_old_replica_hides_a_write_of_a_cut_off_pair_from_an_unforced_recovery() {
+async fn copied_replica_of_a_cut_off_pair_needs_force() {
     let cluster = start_grid().await;
     set_partition(&cluster, &[LEAF, LEAF_NEIGHBOUR]);
     check_old_replica_needs_force(cluster, &[]).await;

@@ -118,12 +118,15 @@ async fn can_read_replica(cluster: &TestCluster, reader: NodeId, home: NodeId) -
 }
 
 #[tokio::test(start_paused = true)]
-async fn named_command_ends_a_blackout_after_which_one_node_stays_off() {
+async fn node_may_be_declared_lost_while_the_others_continue_without_it() {
     let cases = [(build_grid(&[]), CENTRE), (build_grid(&[]), LEAF), (build_clique(4), NodeId(1))];
     for (index, (topology, dead_node)) in cases.into_iter().enumerate() {
         let cluster = start_cluster(topology).await;
         run_blackout(&cluster, &[dead_node]).await;
-        follow_refusal(&cluster, "").await.unwrap();
+        sleep(3 * SECOND).await;
+        let name = cluster.genesis.topology.get_name(dead_node);
+        check_script(&cluster, &format!("0: ALTER CLUSTER DECLARE LOST '{name}' => ALTER CLUSTER"))
+            .await;
         let count = check_service(&cluster, cluster.genesis.topology.get_node_count()).await;
         sleep(5 * SECOND).await;
         run_blackout(&cluster, &[]).await;
@@ -143,12 +146,12 @@ async fn named_command_ends_a_blackout_after_which_one_node_stays_off() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn named_command_ends_the_restart_of_a_neighbour_just_after_a_death() {
+async fn restart_of_a_neighbour_just_after_a_death_needs_no_command() {
     let cluster = start_cluster(build_grid(&[])).await;
     cluster.crash_node(CENTRE);
     sleep(2 * SECOND).await;
     cluster.start_node(cluster.genesis.get_candidates(CENTRE)[0]).await.unwrap();
-    follow_refusal(&cluster, "").await.unwrap();
+    sleep(5 * SECOND).await;
     check_service(&cluster, 10).await;
 }
 
@@ -273,10 +276,13 @@ async fn rows_of_a_dead_leaf_outlive_its_only_neighbour() {
 #[tokio::test(start_paused = true)]
 async fn refusal_of_one_fragment_names_the_same_command_as_the_status() {
     let cluster = start_cluster(build_grid(&[])).await;
-    run_blackout(&cluster, &[NodeId(0), LEAF]).await;
+    // Each of the two is a witness of the other.
+    run_blackout(&cluster, &[NodeId(0), CENTRE]).await;
     let script = format!(
-        "4: {COUNT} WHERE cutwise_node = 's000' => 57P03 `cutwise recover --lost s000,s009`
-         4: SELECT command FROM cutwise.advice => [cutwise recover --lost s000,s009]"
+        "5: {COUNT} WHERE cutwise_node = 's000' => 57P03 `cutwise recover --lost s000,s004`
+         5: SELECT command FROM cutwise.advice => [cutwise recover --lost s000,s004]"
     );
     check_script(&cluster, &script).await;
+    follow_refusal_on(&cluster, NodeId(5), "").await.unwrap();
+    assert_eq!(retry_statement(&cluster, NodeId(5), COUNT).await, ["10"]);
 }

@@ -1,6 +1,7 @@
 //! Tests of SQL sessions on an in-process cluster.
 
 mod absent_logs;
+mod absent_nodes;
 mod access_changes;
 mod activity;
 mod aged_tables;

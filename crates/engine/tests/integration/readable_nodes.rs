@@ -262,10 +262,12 @@ async fn current_copy_includes_the_homes_that_replicas_answer_for() {
 
 /// After a blackout, the replicas of a home that stays off are reachable, but may be old.
 #[tokio::test(start_paused = true)]
-async fn restarted_replicas_are_no_current_copy() {
+async fn restored_replicas_are_no_current_copy() {
     let cluster = start_grid().await;
     sleep(Duration::from_secs(3)).await;
     [8, 9].into_iter().for_each(|index| cluster.crash_node(NodeId(index)));
+    let disk = cluster.get_disk(NodeId(8));
+    disk.restore_image(disk.take_image());
     cluster.start_node(NodeId(8)).await.unwrap();
     sleep(Duration::from_secs(30)).await;
     let script =

@@ -96,12 +96,6 @@ async fn candidates_finish_the_seal_of_a_home_that_died_after_revoking_their_rea
         for &node in candidates.iter().filter(|_| do_candidates_restart) {
             cluster.start_node(node).await.unwrap();
         }
-        if do_candidates_restart {
-            // Only the home could tell them that their disks are current.
-            sleep(Duration::from_secs(30)).await;
-            check_script(&cluster, "0: TABLE events => 57P03 recover --lost s012").await;
-            cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's012'").await.unwrap();
-        }
         check_script(&cluster, "0: TABLE events => [1]").await;
     }
 }

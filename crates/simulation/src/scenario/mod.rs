@@ -3,6 +3,7 @@
 //! Statements run in bursts around each fault and each repair, so that little simulated work is
 //! spent on a cluster in a steady state.
 
+mod absent_node;
 mod new_keys;
 mod operations;
 mod outages;
@@ -66,6 +67,8 @@ pub enum Schedule {
     RecoveryWithClusterId,
     /// A recovery that begins with backups on the disks of a write. No seed selects it.
     OldDisks,
+    /// A district restarts without one node, and no operator acts. No seed selects it.
+    AbsentNode,
 }
 
 impl Schedule {
@@ -83,6 +86,7 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
     let outcome = match schedule {
         Schedule::General => scenario.run_schedule().await,
         Schedule::Outage => scenario.run_outage_schedule().await,
+        Schedule::AbsentNode => scenario.run_absent_node_schedule().await,
         Schedule::NewKeys => scenario.run_new_key_schedule().await,
         Schedule::SharedRuns => scenario.run_shared_run_schedule().await,
         Schedule::Recovery | Schedule::RecoveryWithClusterId | Schedule::OldDisks => {
@@ -226,9 +230,12 @@ impl Scenario {
 
     /// Requires a write on every running node, and then queries on two of them.
     async fn check_progress(&mut self) -> Result<(), String> {
+        self.check_progress_on(&self.topology.list_nodes()).await
+    }
+
+    async fn check_progress_on(&mut self, nodes: &NodeSet) -> Result<(), String> {
         self.finish_statements().await?;
         let clients = &self.clients.clone();
-        let nodes = self.topology.list_nodes();
         let nodes: NodeSet =
             nodes.iter().filter(|&node| clients.cluster.get_node(node).is_some()).collect();
         try_join_all(nodes.iter().map(|node| {

@@ -254,7 +254,7 @@ fn list_candidates(catalog: &CatalogSnapshot, home: NodeId) -> NodeSet {
 }
 
 /// Whether the other nodes are connected and have a majority of the voters.
-fn can_continue_without(catalog: &CatalogSnapshot, dead_nodes: &NodeSet) -> bool {
+pub(super) fn can_continue_without(catalog: &CatalogSnapshot, dead_nodes: &NodeSet) -> bool {
     let outages = Outages { dead_nodes: dead_nodes.clone(), ..Outages::default() };
     let graph = Graph::with_outages(&catalog.topology, &outages);
     let survivors = catalog.topology.list_nodes().difference(dead_nodes);
@@ -263,7 +263,11 @@ fn can_continue_without(catalog: &CatalogSnapshot, dead_nodes: &NodeSet) -> bool
 }
 
 /// Pins the fragment directly, because a query of all fragments fails behind a partition.
-async fn find_stale_replica_read(clients: &Clients, home: NodeId, readers: &NodeSet) -> String {
+pub(super) async fn find_stale_replica_read(
+    clients: &Clients,
+    home: NodeId,
+    readers: &NodeSet,
+) -> String {
     let table = clients.cluster.genesis.tables["writes"].id;
     loop {
         for reader in readers.iter().filter_map(|node| clients.cluster.get_node(node)) {

@@ -57,6 +57,12 @@ impl Lineage {
         })
     }
 
+    /// Whether this history has the incarnation of `position`, and that ends before it.
+    pub fn ends_before(&self, position: Position) -> bool {
+        let incarnation = self.find_incarnation(position.incarnation);
+        incarnation.is_some_and(|incarnation| incarnation.last_sequence < position.sequence)
+    }
+
     /// Returns this history as if it had assigned no row id in `tables`.
     pub fn omit_tables(&self, tables: &BTreeSet<TableId>) -> Self {
         let mut lineage = self.clone();

@@ -65,8 +65,7 @@ impl LossCheck {
         let state = copy.read_state();
         let has_all_writes = |loss: &PossibleLoss| {
             let nodes = loss.candidates.union(&state.fragment.candidates.iter().copied().collect());
-            state.log.condition.integrity == Integrity::Intact
-                && state.get_home().loaded_position == position
+            state.log.is_original() && state.get_home().loaded_position == position
                 || list_unverified_nodes(reports, &nodes).is_empty()
         };
         if result.is_ok() && loss.is_some_and(has_all_writes) {
@@ -83,10 +82,14 @@ impl LossCheck {
     }
 }
 
-/// Lists the candidates that may have the only copy of an entry that this home has lost.
+/// Lists the candidates that may have the only copy of an entry that this home has lost. A log that
+/// is a copy of a file may have lost entries although nothing contradicts it. A seeded one has no
+/// stamp yet, and the witnesses tell whether its home has run.
 pub(crate) fn list_required_candidates(context: &Context, state: &CopyState) -> NodeSet {
     let lifted_position = state.get_home().lifted_position;
-    if state.log.condition.integrity == Integrity::Intact
+    if state.log.is_original()
+        || state.log.condition.integrity == Integrity::Intact
+            && state.get_last_position().incarnation == 0
         || lifted_position.is_some_and(|position| position <= state.get_last_position())
     {
         return NodeSet::new();
@@ -117,8 +120,12 @@ fn check_absent_candidates(
     if names.is_empty() {
         return Ok(());
     }
+    let cause = match state.log.condition.integrity {
+        Integrity::Intact => "may be an older copy",
+        _ => "has lost data",
+    };
     Err(create_refusal(format!(
-        "the disk of node {} has lost data, so acknowledged writes may be only on its lost replicas \
+        "the disk of node {} {cause}, so acknowledged writes may be only on its lost replicas \
          ({names}); start or reconnect those with their data directories. They may only be cut off \
          and still take writes, so only if they are switched off, continue without the writes with \
          `cutwise recover --lost {} --force`",
@@ -128,6 +135,9 @@ fn check_absent_candidates(
 }
 
 fn check_damaged_candidates(context: &Context, state: &CopyState) -> Result<()> {
+    if state.log.condition.integrity == Integrity::Intact {
+        return Ok(());
+    }
     let damaged =
         list_required_candidates(context, state).intersection(&state.get_home().damaged_candidates);
     // All disks of a new cluster are empty. Only a home that has run drops a candidate, which then

@@ -1,5 +1,6 @@
 //! The home's side of replication: its incarnations, its candidate list and write admission.
 
+pub(crate) mod absent_candidate;
 pub(crate) mod acceptance;
 pub(crate) mod loss;
 pub(crate) mod lost_rows;
@@ -83,6 +84,7 @@ async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Arc<M
         pings::send_early_pings(context, copy),
         follow_candidate_list(context, copy, write_lock),
         witness::report_watermarks(context, copy),
+        witness::track_unwitnessed_entries(copy),
         lost_rows::watch_lost_rows(context, copy, write_lock),
     );
 }

@@ -254,6 +254,7 @@ impl Replicator<'_> {
         let is_synced =
             self.copy.read_state().list_sendable_entries().all(|pending| pending.is_synced);
         let durable_position = self.copy.read_state().find_durable_position();
+        let is_unwitnessed = self.copy.read_state().log.vicinity.is_unwitnessed;
         let transfer = transfer.pack_sets(&self.copy.id_sets).await?;
         self.stage_id_sets(transfer.list_set_keys()).await?;
         let request = Request::Append(AppendRequest {
@@ -262,6 +263,7 @@ impl Replicator<'_> {
             transfer,
             is_synced,
             durable_position,
+            is_unwitnessed,
             required_segments,
         });
         let timeout = self.context.get_max_lease() + CALL_TIMEOUT;

@@ -57,8 +57,8 @@ pub(crate) struct HomeState {
     pub was_declared_lost: bool,
     /// When a candidate last reported that it is downloading row ids, or a segment of a pending entry.
     pub download_report_time: Option<Instant>,
-    /// The home's neighbours in the last topology that a candidate is known to have.
-    pub announced_neighbours: Vec<NodeId>,
+    /// The last entry that a witness has recorded for this process.
+    reported_position: Position,
     pub(super) pings: PingSchedule,
     session_count: u64,
     /// The latest `untracked_expiry` of any peer, including former ones.
@@ -132,6 +132,12 @@ impl HomeState {
         let peers = self.peers.iter().filter(|peer| peer.acknowledged >= position);
         let expiry = peers.map(|peer| peer.untracked_expiry).min();
         expiry.unwrap_or(self.max_untracked_expiry).max(self.inherited_untracked_expiry)
+    }
+
+    /// Whether a witness or a second candidate has recorded the entry at `position`.
+    pub fn has_third_record(&self, position: Position) -> bool {
+        self.reported_position >= position
+            || self.peers.iter().filter(|peer| peer.acknowledged >= position).count() > 1
     }
 
     fn can_confirm(&self, node: NodeId) -> bool {
@@ -222,11 +228,13 @@ impl CopyState {
     }
 
     /// Appends `entry`. Whatever a query reads on a candidate must be on two disks. Two candidates
-    /// can ensure that by themselves, so they get the entry during the home's sync.
+    /// can ensure that by themselves, so they get the entry during the home's sync, unless its disk
+    /// still lacks the last configuration: a restarted home must know who may have its entries.
     pub fn handle_write(&mut self, entry: Entry) -> Position {
         let peers = self.get_home().peers.iter();
         let is_released = peers.filter(|peer| peer.is_connected && !peer.is_disk_full).count() > 1
             && self.count_pending_bytes() + entry.encoded_bytes <= MAX_UNSYNCED_SENT_BYTES
+            && self.log.synced_sequence >= self.fragment.position.sequence
             && self.pending.back().is_none_or(|previous| previous.release_time.is_some());
         if self.pending.is_empty() {
             self.get_home_mut().pings.handle_write(Instant::now());
@@ -353,7 +361,18 @@ impl CopyState {
 
     /// A candidate has a catalog version in which the home has `neighbours`.
     pub fn handle_topology_announcement(&mut self, neighbours: Vec<NodeId>) {
-        self.get_home_mut().announced_neighbours = neighbours;
+        self.log.vicinity.announced_neighbours = neighbours;
+    }
+
+    pub fn handle_witness_report(&mut self, position: Position) {
+        let home = self.get_home_mut();
+        home.reported_position = home.reported_position.max(position);
+    }
+
+    /// Logs whether confirmed entries lack a third record, and has the candidates log it too.
+    pub fn handle_witness_state(&mut self, is_unwitnessed: bool) {
+        self.log.set_unwitnessed(is_unwitnessed);
+        self.get_home_mut().peers.iter_mut().for_each(|peer| peer.needs_probe = true);
     }
 
     fn advance_confirmation(&mut self) {
@@ -366,7 +385,7 @@ impl CopyState {
         let (position, is_configuration) = (last.position, last.entry.is_configuration());
         match self.confirm_entries(position.sequence) {
             Ok(()) if is_configuration => {
-                self.log.set_integrity(Integrity::Intact);
+                self.log.mark_reconciled();
                 let candidates = self.fragment.candidates.clone();
                 let home = self.get_home_mut();
                 home.phase = HomePhase::Active;

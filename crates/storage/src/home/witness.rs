@@ -16,7 +16,7 @@ use crate::Position;
 use crate::context::{CALL_TIMEOUT, Context, create_refusal};
 use crate::local::LocalCopy;
 use crate::local::state::CopyState;
-use crate::protocol::Request;
+use crate::protocol::{Request, WatermarkReport};
 use crate::recovery_hint::format_recovery_hint;
 use crate::survey::CopyReport;
 
@@ -33,6 +33,10 @@ const WRITE_WITNESS_COUNT: usize = 2;
 const SECOND_CANDIDATE_DELAY: Duration = Duration::from_millis(10);
 /// A write is acknowledged without a record on a third node after this time.
 const WRITE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+/// An entry without a third record makes the logs unwitnessed after this time. It exceeds
+/// [`REPORT_INTERVAL`], and the seconds in which the nodes of a district lose power one after another.
+const UNWITNESSED_DELAY: Duration = Duration::from_secs(5);
+const UNWITNESSED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Waits until a second candidate or a witness has recorded the confirmed entry at `position`. A
 /// home that reaches no witness must still take writes, so this cannot fail.
@@ -70,14 +74,17 @@ async fn report_write(context: &Context, copy: &LocalCopy, position: Position) {
     let witnesses = list_witnesses(context, copy.home, &copy.read_state().fragment.candidates);
     let reachable = witnesses.iter().filter(|&node| context.is_reachable(node));
     let witnesses: Vec<_> = reachable.take(WRITE_WITNESS_COUNT).collect();
-    let mut witnessed_position = copy.witnessed_position.lock().await;
-    if !witnesses.is_empty() && *witnessed_position < position {
-        let latest = find_reportable_position(&copy.read_state()).unwrap_or(position);
-        let reports: Vec<_> =
-            witnesses.iter().map(|&node| Box::pin(send_report(context, node, latest))).collect();
-        if select_ok(reports).await.is_ok() {
-            *witnessed_position = latest;
-        }
+    let _lock = copy.report_lock.lock().await;
+    if !witnesses.is_empty() && !copy.read_state().get_home().has_third_record(position) {
+        let report = {
+            let state = copy.read_state();
+            create_report(&state, find_reportable_position(&state).unwrap_or(position))
+        };
+        let reports: Vec<_> = witnesses
+            .iter()
+            .map(|&node| Box::pin(send_report(context, copy, node, &report)))
+            .collect();
+        let _ = select_ok(reports).await;
     }
 }
 
@@ -87,35 +94,69 @@ fn find_reportable_position(state: &CopyState) -> Option<Position> {
     (state.is_reconciled() && position.sequence <= state.log.synced_sequence).then_some(position)
 }
 
-async fn send_report(context: &Context, witness: NodeId, position: Position) -> Result<()> {
-    let request = Request::RecordWatermark(position);
-    context.call_peer(witness, context.node, request, Class::Write, CALL_TIMEOUT).await
+fn create_report(state: &CopyState, position: Position) -> WatermarkReport {
+    let peers = state.get_home().peers.iter();
+    let acknowledged_positions = peers.map(|peer| (peer.node, peer.acknowledged)).collect();
+    WatermarkReport { position, acknowledged_positions }
+}
+
+async fn send_report(
+    context: &Context,
+    copy: &LocalCopy,
+    witness: NodeId,
+    report: &WatermarkReport,
+) -> Result<()> {
+    let request = Request::RecordWatermark(report.clone());
+    context.call_peer::<()>(witness, context.node, request, Class::Write, CALL_TIMEOUT).await?;
+    copy.update_state(|state| state.handle_witness_report(report.position));
+    Ok(())
+}
+
+/// Marks the logs of a home and its candidate while the two write alone. Writes do not wait for that.
+pub(super) async fn track_unwitnessed_entries(copy: &LocalCopy) {
+    let set_unwitnessed = |is_unwitnessed| {
+        if copy.read_state().log.vicinity.is_unwitnessed != is_unwitnessed {
+            copy.update_state(|state| state.handle_witness_state(is_unwitnessed));
+        }
+    };
+    loop {
+        let position = copy.wait_until(|state| find_reportable_position(state).into()).await;
+        let wait_for_record =
+            || copy.wait_until::<()>(|state| state.get_home().has_third_record(position).into());
+        if timeout(UNWITNESSED_DELAY, wait_for_record()).await.is_err() {
+            set_unwitnessed(true);
+            wait_for_record().await;
+        }
+        set_unwitnessed(false);
+        sleep(UNWITNESSED_CHECK_INTERVAL).await;
+    }
 }
 
 /// The first reachable witness receives each new position. Every other receives one, so that any of
 /// them can tell a home that has lost all its copies from a new home.
 pub(super) async fn report_watermarks(context: &Context, copy: &LocalCopy) {
-    let mut reported_positions: BTreeMap<NodeId, Position> = BTreeMap::new();
+    let mut sent_reports: BTreeMap<NodeId, WatermarkReport> = BTreeMap::new();
     loop {
         let find_new_reports = |state: &CopyState| {
-            let position = find_reportable_position(state)?;
+            let report = create_report(state, find_reportable_position(state)?);
             let needs_report = |&(index, node): &(usize, NodeId)| {
-                reported_positions
-                    .get(&node)
-                    .is_none_or(|&reported| index == 0 && reported != position)
+                sent_reports.get(&node).is_none_or(|sent| index == 0 && *sent != report)
             };
             let witnesses = list_witnesses(context, copy.home, &state.fragment.candidates);
             let reachable = witnesses.iter().filter(|&node| context.is_reachable(node));
             let receivers: Vec<_> =
                 reachable.enumerate().filter(needs_report).map(|(_, node)| node).collect();
-            (!receivers.is_empty()).then_some((receivers, position))
+            (!receivers.is_empty()).then_some((receivers, report))
         };
-        let (receivers, position) = copy.wait_until(|state| find_new_reports(state).into()).await;
-        let report_position = |witness| async move {
-            send_report(context, witness, position).await.ok().map(|()| (witness, position))
+        let (receivers, report) = &copy.wait_until(|state| find_new_reports(state).into()).await;
+        let report_position = |&witness| async move {
+            send_report(context, copy, witness, report)
+                .await
+                .ok()
+                .map(|()| (witness, report.clone()))
         };
-        let reports: Vec<_> = receivers.into_iter().map(report_position).collect();
-        reported_positions.extend(join_all(reports).await.into_iter().flatten());
+        let reports: Vec<_> = receivers.iter().map(report_position).collect();
+        sent_reports.extend(join_all(reports).await.into_iter().flatten());
         sleep(REPORT_INTERVAL).await;
     }
 }

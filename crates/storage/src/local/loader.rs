@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cutwise_disk::Disk;
+use cutwise_runtime::{PlantedFault, is_fault_planted};
 use cutwise_segment::SegmentId;
 use cutwise_types::{NodeId, Position, Result, SqlState};
 
@@ -14,6 +15,7 @@ use super::derived_files::DerivedFile;
 use super::log_format::{
     FORMAT_VERSION, Integrity, Record, decode_records, get_log_name, has_records_after_damage,
 };
+use super::log_writer::{append_stamp, renew_late_stamp};
 use super::segment_files::{get_segment_name, is_segment_name};
 use super::state::{CopyState, Role};
 
@@ -36,6 +38,9 @@ pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) ->
     // An earlier release must refuse the log before that names a segment which it cannot read.
     let has_current_format = matches!(records.first(), Some(Record::Version(FORMAT_VERSION)));
     let has_condition = records.iter().any(|record| matches!(record, Record::Condition(_)));
+    if is_original_file(disk, &name, &records) {
+        state.log.mark_original();
+    }
     replay_records(state, records)?;
     let has_discarded_entries = discard_incomplete_entries(state);
     if !has_checkpoint || has_discarded_entries || !is_intact && has_records_after_damage(&content)
@@ -51,7 +56,7 @@ pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) ->
         && has_checkpoint
         && has_current_format
         && !has_discarded_entries
-        && (is_seed || disk.replace_file(&name, &content).is_ok())
+        && (is_seed || rewrite_file(disk, &name, &content, state.log.is_original()).is_ok())
     {
         let sequence = state.get_last_position().sequence;
         state.log.adopt_file(content.len(), sequence);
@@ -59,6 +64,24 @@ pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) ->
         state.log.request_checkpoint();
     }
     Ok(())
+}
+
+/// Whether nothing has changed the file since the last write that `records` show.
+fn is_original_file(disk: &dyn Disk, name: &str, records: &[Record]) -> bool {
+    let last_stamp = records.iter().rev().find_map(|record| match record {
+        Record::Stamp(stamp) => Some(*stamp),
+        _ => None,
+    });
+    last_stamp.is_some_and(|stamp| {
+        disk.matches_stamp(name, stamp) || is_fault_planted(PlantedFault::TrustedLogCopy)
+    })
+}
+
+fn rewrite_file(disk: &dyn Disk, name: &str, content: &[u8], is_original: bool) -> Result<()> {
+    let mut content = content.to_vec();
+    let stamp = is_original.then(|| append_stamp(&mut content, disk));
+    disk.replace_file(name, &content)?;
+    stamp.map_or(Ok(()), |stamp| renew_late_stamp(disk, name, stamp))
 }
 
 /// Returns the last position of the log of `home` that `disk` has or has witnessed.
@@ -121,7 +144,8 @@ fn replay_records(state: &mut CopyState, records: Vec<Record>) -> Result<()> {
     let (mut lineage, mut id_sets) = (Arc::default(), BTreeMap::new());
     for record in records {
         match record {
-            Record::Version(_) => {}
+            Record::Version(_) | Record::Stamp(_) => {}
+            Record::Vicinity(vicinity) => state.log.vicinity = vicinity,
             Record::Lineage(next_lineage) => lineage = next_lineage,
             Record::Condition(condition) => state.log.condition = condition,
             Record::Checkpoint(image) => {

@@ -2,8 +2,10 @@
 //!
 //! Each record is its length and its CRC-32, both as 4 little-endian bytes, and its payload.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cutwise_disk::FileStamp;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_types::{Error, NodeId, Position, Result, SqlState};
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,7 @@ use crate::fragment::image::FragmentImage;
 use crate::fragment::lineage::Lineage;
 use crate::fragment::packed_ids::PackedIds;
 
-pub(super) const FORMAT_VERSION: u32 = 3;
+pub(super) const FORMAT_VERSION: u32 = 4;
 /// The length, the checksum, the tag and a variable-length integer.
 const MAX_CONFIRMATION_BYTES: usize = 19;
 
@@ -31,6 +33,22 @@ pub(crate) enum Record {
     Condition(Condition),
     /// Precedes the entry that names it.
     IdSet(Arc<PackedIds>),
+    /// Ends each write to a log that is [original](super::log_writer::LogState::is_original).
+    Stamp(FileStamp),
+    Vicinity(Vicinity),
+}
+
+/// What the nodes around a home know of it. The last record counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vicinity {
+    /// Whether the home has been confirming entries that no third node has recorded. No other disk
+    /// would then reveal the rollback of this one to a snapshot.
+    pub is_unwitnessed: bool,
+    /// On the home, its neighbours in the last topology that a candidate is known to have.
+    pub announced_neighbours: Vec<NodeId>,
+    /// On a witness, the last entry that each candidate is known to have synced. A candidate may
+    /// lag, so only this reveals the rollback of its disk.
+    pub acknowledged_positions: BTreeMap<NodeId, Position>,
 }
 
 /// What a copy knows about the loss of entries. The last record counts.
@@ -169,7 +187,7 @@ mod tests {
         let error = decode_records("fragment-3.log", &log).err().unwrap();
         assert_eq!(
             error.message,
-            "cannot read fragment-3.log: its format version is 9, expected 1 to 3"
+            "cannot read fragment-3.log: its format version is 9, expected 1 to 4"
         );
     }
 }

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_disk::Disk;
+use cutwise_disk::{Disk, FileStamp};
 use cutwise_runtime::{PlantedFault, is_fault_planted, run_blocking};
 use cutwise_segment::SegmentId;
 use cutwise_types::{Error, Position, Result, SqlState, TableId};
 
 use super::LocalCopy;
 use super::log_format::{
-    Condition, DurableLogBounds, Integrity, Record, append_record, encode_checkpoint, get_log_name,
+    Condition, DurableLogBounds, Integrity, Record, Vicinity, append_record, encode_checkpoint,
+    get_log_name,
 };
 use super::state::{CopyState, Role};
 use crate::context::Context;
@@ -39,6 +40,10 @@ pub(crate) struct LogState {
     /// A change becomes durable with the next write.
     pub condition: Condition,
     written_condition: Condition,
+    /// A change becomes durable with the next write.
+    pub vicinity: Vicinity,
+    written_vicinity: Vicinity,
+    is_original: bool,
     /// False if the next write must replace the file.
     is_appendable: bool,
     checkpoint_bytes: usize,
@@ -54,6 +59,8 @@ struct LogBatch {
     pending_segment_ids: BTreeSet<SegmentId>,
     bounds: Option<DurableLogBounds>,
     condition: Option<Condition>,
+    vicinity: Option<Vicinity>,
+    is_original: bool,
     confirmed_sequence: u64,
     last_sequence: u64,
     generation: u64,
@@ -102,6 +109,7 @@ impl LogState {
     /// Declares that an intact file of `file_bytes` holds everything so far.
     pub fn adopt_file(&mut self, file_bytes: usize, synced_sequence: u64) {
         self.unwritten.clear();
+        self.written_vicinity.clone_from(&self.vicinity);
         (self.is_appendable, self.appended_bytes) = (true, file_bytes);
         (self.synced_generation, self.synced_sequence) = (self.generation, synced_sequence);
     }
@@ -127,6 +135,34 @@ impl LogState {
         if std::mem::replace(&mut self.condition.integrity, integrity) != integrity {
             self.request_checkpoint();
         }
+    }
+
+    /// Whether the log is intact, and has not been replaced by a copy of a file since it last
+    /// reconciled. It may still have been rolled back to a snapshot of the device.
+    pub fn is_original(&self) -> bool {
+        self.is_original && self.condition.integrity == Integrity::Intact
+    }
+
+    pub fn mark_original(&mut self) {
+        if !std::mem::replace(&mut self.is_original, true) {
+            self.request_write();
+        }
+    }
+
+    /// The log has every entry that it must have, whatever it had lost before.
+    pub fn mark_reconciled(&mut self) {
+        self.set_integrity(Integrity::Intact);
+        self.mark_original();
+    }
+
+    pub fn set_unwitnessed(&mut self, is_unwitnessed: bool) {
+        if std::mem::replace(&mut self.vicinity.is_unwitnessed, is_unwitnessed) != is_unwitnessed {
+            self.request_write();
+        }
+    }
+
+    pub fn request_write(&mut self) {
+        self.generation += 1;
     }
 
     pub fn push_entry(&mut self, entry: Arc<Entry>) {
@@ -226,7 +262,12 @@ fn take_batch(state: &mut CopyState) -> LogBatch {
     let needs_condition = std::mem::replace(&mut log.written_condition, log.condition)
         != log.condition
         || needs_checkpoint;
+    let vicinity =
+        (log.written_vicinity != log.vicinity || needs_checkpoint).then(|| log.vicinity.clone());
+    log.written_vicinity.clone_from(&log.vicinity);
     LogBatch {
+        vicinity,
+        is_original: log.is_original(),
         checkpoint: needs_checkpoint.then(|| state.fragment.clone()),
         fetched_row_count: log.unsynced_row_count,
         entries,
@@ -254,19 +295,42 @@ fn write_batch(disk: &dyn Disk, name: &str, batch: &LogBatch) -> Result<usize> {
     if let Some(condition) = batch.condition {
         append_record(&mut output, &Record::Condition(condition));
     }
+    if let Some(vicinity) = &batch.vicinity {
+        append_record(&mut output, &Record::Vicinity(vicinity.clone()));
+    }
     append_record(&mut output, &Record::Confirmation(batch.confirmed_sequence));
     if let Some(bounds) = batch.bounds {
         append_record(&mut output, &Record::Bounds(bounds));
     }
+    let stamp = batch.is_original.then(|| append_stamp(&mut output, disk));
     if batch.checkpoint.is_some() {
         disk.replace_essential_file(name, &output)?;
+        stamp.map_or(Ok(()), |stamp| renew_late_stamp(disk, name, stamp))?;
     } else {
-        disk.append_to_file(name, &output)?;
-        if !is_fault_planted(PlantedFault::SkippedSync) {
-            disk.sync_file(name)?;
-        }
+        append_durably(disk, name, &output)?;
     }
     Ok(output.len())
+}
+
+pub(super) fn append_stamp(output: &mut Vec<u8>, disk: &dyn Disk) -> FileStamp {
+    let stamp = disk.create_stamp();
+    append_record(output, &Record::Stamp(stamp));
+    stamp
+}
+
+/// A replaced file changes last when it is renamed, which may be long after its `stamp`.
+pub(super) fn renew_late_stamp(disk: &dyn Disk, name: &str, stamp: FileStamp) -> Result<()> {
+    if disk.matches_stamp(name, stamp) {
+        return Ok(());
+    }
+    let mut output = Vec::new();
+    append_stamp(&mut output, disk);
+    append_durably(disk, name, &output)
+}
+
+fn append_durably(disk: &dyn Disk, name: &str, content: &[u8]) -> Result<()> {
+    disk.append_to_file(name, content)?;
+    if is_fault_planted(PlantedFault::SkippedSync) { Ok(()) } else { disk.sync_file(name) }
 }
 
 fn record_result(log: &mut LogState, batch: &LogBatch, result: Result<usize>) {

@@ -18,7 +18,7 @@ pub(crate) mod summarizer;
 
 use std::ops::Deref;
 
-use cutwise_types::{NodeId, Position, Result};
+use cutwise_types::{NodeId, Result};
 
 use crate::monitor::{Monitor, Readiness};
 use fences::Fences;
@@ -33,9 +33,8 @@ pub(crate) struct LocalCopy {
     /// Separate from `state`, so that a query wakes only the writes that wait for it. A fence is
     /// added while the state is locked, so that no entry falls between the pin and the fence.
     pub fences: Monitor<Fences>,
-    /// On the home, the last position that a witness has recorded for a write. It is locked during a
-    /// report, so that concurrent writes share the next one.
-    pub witnessed_position: tokio::sync::Mutex<Position>,
+    /// Held while the home reports a write to its witnesses, so that concurrent writes share the next report.
+    pub report_lock: tokio::sync::Mutex<()>,
     /// Held from the choice of the inputs of a merge until its output has replaced them.
     pub merge_lock: tokio::sync::Mutex<()>,
     state: Monitor<CopyState>,
@@ -49,7 +48,7 @@ impl LocalCopy {
             segments,
             id_sets: IdSets::default(),
             fences: Monitor::new(fences),
-            witnessed_position: Default::default(),
+            report_lock: Default::default(),
             merge_lock: Default::default(),
             state: Monitor::new(state),
         }

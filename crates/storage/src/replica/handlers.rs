@@ -96,14 +96,22 @@ pub(crate) async fn append_entries(
     })
 }
 
-/// Makes the entries of the candidate `source` up to `position` durable on this node.
+/// Makes the entries of the candidate `source` up to `position` durable on this node. Fails if the
+/// home has dropped `source`, because it may have polled this node before they arrived.
 pub(crate) async fn catch_up(
     context: &Context,
     copy: &LocalCopy,
     source: NodeId,
     position: Position,
 ) -> Result<()> {
+    let check_source =
+        || match context.get_configuration().is_dropped_by_handover(copy.home, source) {
+            true => Err(create_refusal("the home has continued without the other candidate")),
+            false => Ok(()),
+        };
+    check_source()?;
     pull_entries(context, copy, source, position).await?;
+    check_source()?;
     // A copy that was far behind has received only the ids of the new rows.
     let tables: Vec<_> = copy.read_state().fragment.tables.keys().copied().collect();
     prepare_tables(copy, &tables).await;
@@ -162,7 +170,8 @@ pub(crate) fn inspect_copy(
             fences.add_fence(Some((requester, number)), None, position, lease)
         })
     });
-    create_report(context, copy, &state, id)
+    let is_requester_revoked = context.get_configuration().are_reads_revoked(copy.home, requester);
+    CandidateReport { is_requester_revoked, ..create_report(context, copy, &state, id) }
 }
 
 /// A copy that is behind `minimum` has lost its disk since it reported its position.
@@ -196,6 +205,7 @@ fn create_report(
         catalog_version: configuration.version,
         needs_manifest: !list_freed_tables(context, copy.home, &state.fragment).is_empty(),
         has_seal: seal.is_some(),
+        is_requester_revoked: false,
         seal_version: seal
             .and_then(|seal| seal.version)
             .filter(|&version| bounds.seal_version == Some(version)),

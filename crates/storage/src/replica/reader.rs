@@ -160,7 +160,7 @@ async fn merge_candidates(
     let merge = async {
         loop {
             let Fragment { position, candidates, .. } = copy.read_state().fragment.clone();
-            if context.get_configuration().find_handover(copy.home, position).is_some() {
+            if context.get_configuration().is_list_superseded(copy.home, context.node, position) {
                 return Err(create_refusal("the home has not logged their new list"));
             }
             let reports =
@@ -196,6 +196,9 @@ async fn inspect_candidates(
         let cause = match requirement {
             Requirement::Reconciled { .. } if !report.is_reconciled => {
                 "has not reconciled with the home since it started"
+            }
+            Requirement::Reconciled { .. } if report.is_requester_revoked => {
+                "knows that the home is replacing its candidates"
             }
             Requirement::Sealed { version } if report.seal_version != Some(version) => {
                 "has not stored the seal while reconciled"

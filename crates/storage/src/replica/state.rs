@@ -13,10 +13,9 @@ use tokio::time::Instant;
 
 use crate::Position;
 use crate::context::create_refusal;
-use crate::local::log_format::Integrity;
 use crate::local::segment_files::HeldSegment;
 use crate::local::state::{CopyState, Role};
-use crate::protocol::{AppendRequest, SessionId};
+use crate::protocol::{AppendRequest, SessionId, WatermarkReport};
 
 /// Staged segments are kept for this long after the home last asked for any. One upload can take hours.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(600);
@@ -101,10 +100,11 @@ impl CopyState {
 
     pub fn handle_append(&mut self, request: AppendRequest) -> Result<()> {
         self.check_session(&request)?;
-        let AppendRequest { transfer, is_synced, durable_position, .. } = request;
+        let AppendRequest { transfer, is_synced, durable_position, is_unwitnessed, .. } = request;
         let committed_ids = transfer.list_segment_ids();
         self.apply_transfer(transfer)?;
-        self.log.set_integrity(Integrity::Intact);
+        self.log.mark_reconciled();
+        self.log.set_unwitnessed(is_unwitnessed);
         if let Some(position) = durable_position {
             self.log.condition.home_position = position;
         }
@@ -119,6 +119,17 @@ impl CopyState {
         replica.phase =
             ReplicaPhase::Reconciled { contact_time: Instant::now(), max_read_position };
         Ok(())
+    }
+
+    pub fn handle_watermark_report(&mut self, report: WatermarkReport) {
+        self.log.raise_watermark(report.position);
+        for (node, position) in report.acknowledged_positions {
+            let known = self.log.vicinity.acknowledged_positions.entry(node).or_default();
+            if position > *known {
+                *known = position;
+                self.log.request_write();
+            }
+        }
     }
 
     pub fn handle_read(&mut self, position: Position) {
