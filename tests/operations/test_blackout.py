@@ -59,6 +59,15 @@ def test_blackout_ends_without_a_command(start_cluster):
     check_every_row(cluster, survivors)
 
 
+def test_status_names_the_command_that_restores_every_row(start_cluster):
+    cluster = start_cluster(5)
+    lost_node, survivors = restart_without_one_node(cluster)
+    dsn = cluster.nodes[0]["dsn"]
+    wait_until(lambda: find_lost_nodes(dsn) == [lost_node])
+    run_cutwise("recover", "--dsn", dsn, "--lost", lost_node)
+    check_every_row(cluster, survivors)
+
+
 def test_loss_of_a_node_with_its_replica_needs_force_and_warns(start_cluster):
     cluster = start_cluster(8)
     query = """SELECT node, split_part(replica_candidates, ',', 1) FROM cutwise.nodes

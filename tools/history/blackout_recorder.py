@@ -31,8 +31,9 @@ class BlackoutRecorder(Recorder):
         start_time: float,
         output: TextIO,
         faults: list[Fault],
-        binary: Path,
+        binary: Path | None,
     ) -> None:
+        """Without a `binary`, no operator acts."""
         super().__init__(endpoints.dsns, start_time, output)
         self.ca_path = endpoints.ca_path
         self.binary = binary
@@ -42,6 +43,7 @@ class BlackoutRecorder(Recorder):
 
     def record_command(self, node: str, *arguments: str) -> Probe:
         """Runs a subcommand against `node`. The probe's claim is the subcommand's name."""
+        assert self.binary
         probe = Probe(
             node=node,
             sql=" ".join(["cutwise", *arguments]),
@@ -101,7 +103,7 @@ class BlackoutRecorder(Recorder):
 
     def plan_tasks(self, seed: int, duration: int) -> list[Callable[[], None]]:
         node = Random(f"{seed}/operator").choice(self.surviving_nodes)
-        return [partial(self.recover_cluster, node, duration)]
+        return [partial(self.recover_cluster, node, duration)] if self.binary else []
 
     def record_audit(self, random: Random) -> None:
         node = self.surviving_nodes[0]

@@ -15,7 +15,7 @@ from availability import AvailabilityChecker, format_summary
 from blackout import BlackoutChecker, extend_outages
 from catalog_safety import CatalogChecker, check_default_privileges
 from diagnostics import check_diagnostics
-from faults import SCENARIOS, read_faults, read_graph
+from faults import BLACKOUT_SCENARIOS, SCENARIOS, read_faults, read_graph
 from handover import check_handovers
 from history import SUCCESS, read_history
 from liveness import LivenessChecker
@@ -59,7 +59,7 @@ def main() -> None:
     availability = AvailabilityChecker(
         history,
         graph,
-        extend_outages(faults) if arguments.scenario == "blackout" else faults,
+        extend_outages(faults) if arguments.scenario in BLACKOUT_SCENARIOS else faults,
     )
     timing_violations = list(availability.check_history())
     print(*safety.sensitivity.format_summaries(), *availability.summaries, sep="\n")
@@ -76,7 +76,7 @@ def main() -> None:
         ]
         timing_violations += liveness.check_replies()
         print(*catalog.format_summaries(), *liveness.format_summaries(), sep="\n")
-    elif arguments.scenario == "blackout":
+    elif arguments.scenario in BLACKOUT_SCENARIOS:
         blackout = BlackoutChecker(history, graph, faults)
         violations += [*check_diagnostics(history, faults), *blackout.check_procedure()]
         timing_violations += [*blackout.check_return(), *blackout.check_redundancy()]

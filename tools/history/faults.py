@@ -6,7 +6,8 @@ from pathlib import Path
 
 Graph = dict[str, set[str]]
 
-SCENARIOS = ["churn", "lifecycle", "blackout", "partition", "analytics"]
+BLACKOUT_SCENARIOS = ["blackout", "restoration"]
+SCENARIOS = ["churn", "lifecycle", *BLACKOUT_SCENARIOS, "partition", "analytics"]
 
 PROCESS_KINDS = ["kill", "pause", "empty_disk", "older_disk"]
 MACHINE_KINDS = ["full_disk", "clock_skew"]

@@ -8,7 +8,7 @@ from pathlib import Path
 from analytics_recorder import AnalyticsRecorder
 from blackout_recorder import BlackoutRecorder
 from endpoints import Endpoints
-from faults import SCENARIOS, read_faults, read_graph
+from faults import BLACKOUT_SCENARIOS, SCENARIOS, read_faults, read_graph
 from lifecycle_recorder import LifecycleRecorder
 from partition_recorder import PartitionRecorder
 from recorder import Recorder
@@ -61,13 +61,13 @@ def main() -> None:
     with gzip.open(arguments.output, "wt", compresslevel=3) as output:
         if arguments.scenario == "churn":
             recorder = Recorder(endpoints.dsns, arguments.start_time, output)
-        elif arguments.scenario == "blackout":
+        elif arguments.scenario in BLACKOUT_SCENARIOS:
             recorder = BlackoutRecorder(
                 endpoints,
                 arguments.start_time,
                 output,
                 read_faults(arguments.faults),
-                arguments.binary,
+                arguments.binary if arguments.scenario == "blackout" else None,
             )
         elif recorder_class := SQL_RECORDERS.get(arguments.scenario):
             recorder = recorder_class(

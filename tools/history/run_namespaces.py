@@ -16,13 +16,22 @@ from dataclasses import replace
 from pathlib import Path
 from threading import Thread
 
-from faults import SCENARIOS, Fault, Graph, find_lost_nodes, read_faults, read_graph
+from faults import (
+    BLACKOUT_SCENARIOS,
+    SCENARIOS,
+    Fault,
+    Graph,
+    find_lost_nodes,
+    read_faults,
+    read_graph,
+)
 
 TOOLS = Path(__file__).parent
 DURATIONS = {
     "churn": 340,
     "lifecycle": 280,
     "blackout": 126,
+    "restoration": 126,
     "partition": 160,
     "analytics": 240,
 }
@@ -78,7 +87,7 @@ def adapt_faults(faults: list[Fault], scenario: str) -> list[Fault]:
         for fault in faults
         if fault.kind not in ("clock_skew", "slow_disk")
     ]
-    if scenario != "blackout":
+    if scenario not in BLACKOUT_SCENARIOS:
         return faults
     blackout, *losses = faults
     survivors = sorted(set(blackout.nodes) - find_lost_nodes(losses))

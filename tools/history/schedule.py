@@ -217,17 +217,19 @@ class Schedule:
             self.faults.append(Fault("clock_skew", [min(others)], 20, 150, 3600))
         self.faults.append(Fault(crash, list(graph), duration - 35, duration - 29))
 
-    def draw_lost_nodes(self) -> set[str]:
+    def draw_lost_nodes(self, count: int) -> set[str]:
         """Returns random nodes without which the others are connected."""
         while True:
-            nodes = set(self.random.sample(list(self.graph), BLACKOUT_LOST_NODE_COUNT))
+            nodes = set(self.random.sample(list(self.graph), count))
             others = self.graph.keys() - nodes
             if set(find_reachable_nodes(self.graph, min(others), nodes)) == others:
                 return nodes
 
-    def add_blackout_faults(self, kind: str, duration: int) -> None:
+    def add_blackout_faults(
+        self, kind: str, duration: int, lost_count: int = BLACKOUT_LOST_NODE_COUNT
+    ) -> None:
         start, end = duration - 96, duration - 90
-        lost_nodes = self.draw_lost_nodes()
+        lost_nodes = self.draw_lost_nodes(lost_count)
         if kind == "power_loss":
             # The power loss must stop the lost nodes too, before their injectors do.
             nodes, loss_time = list(self.graph), end - 1
@@ -265,6 +267,12 @@ def main() -> None:
         ("lifecycle", True): schedule.add_machine_lifecycle_faults,
         ("blackout", False): partial(schedule.add_blackout_faults, "kill"),
         ("blackout", True): partial(schedule.add_blackout_faults, "power_loss"),
+        ("restoration", False): partial(
+            schedule.add_blackout_faults, "kill", lost_count=1
+        ),
+        ("restoration", True): partial(
+            schedule.add_blackout_faults, "power_loss", lost_count=1
+        ),
         ("analytics", False): partial(schedule.add_directed_faults, "kill"),
         ("analytics", True): partial(schedule.add_directed_faults, "power_loss"),
         ("partition", True): schedule.add_long_partitions,
