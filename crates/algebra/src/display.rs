@@ -195,8 +195,9 @@ impl Display for ExchangeKind {
                 write!(formatter, "Reduce route={route}{mode} {combine}")
             }
             Self::Broadcast { route } => write!(formatter, "Broadcast route={route}"),
-            Self::ToHolders { keys, target, .. } => {
-                write!(formatter, "ToHolders {} of t{}", format_list(keys), target.table.0)
+            Self::ToHolders { keys, target, sender_offset, .. } => {
+                let mode = if sender_offset.is_some() { " others" } else { "" };
+                write!(formatter, "ToHolders{mode} {} of t{}", format_list(keys), target.table.0)
             }
             Self::ToOwner { keys, combine, .. } => {
                 write!(formatter, "ToOwner {} {combine}", format_list(keys))

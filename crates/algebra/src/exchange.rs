@@ -5,7 +5,7 @@
 //! exchange set the active ranks of their input; every other operator passes its own down.
 //! Exchanges run on every rank, active or not, because any rank may be a relay.
 
-use cutwise_expression::Expr;
+use cutwise_expression::{ColumnId, Expr};
 use cutwise_topology::Route;
 use cutwise_types::{NodeSet, TableId};
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,17 @@ pub enum ExchangeKind {
     /// sender that is a receiver also keeps all its rows. NULL keys match nothing.
     ///
     /// Precondition: `source` has the row's `keys` on the node that the row is on.
-    ToHolders { keys: Vec<Expr>, source: KeySource, target: KeySource, receivers: NodeSet },
+    ///
+    /// With `sender_offset`, a sender keeps no row, and evaluates `input` only for the keys that
+    /// another node holds. NULL is then a key like any other if `source` equals `target`. The output
+    /// ends with that `BIGINT` column: the index of the row's sender minus that of its receiver.
+    ToHolders {
+        keys: Vec<Expr>,
+        source: KeySource,
+        target: KeySource,
+        receivers: NodeSet,
+        sender_offset: Option<ColumnId>,
+    },
     /// Moves each row to one sender, the same for all rows with equal `keys`, NULLs included. That
     /// sender holds in `source` a key with the same index code, which all keys with a NULL share.
     /// The precondition of `ToHolders` applies.
@@ -77,6 +87,23 @@ pub enum ExchangeKind {
     Shuffle { keys: Vec<Expr>, receivers: NodeSet },
     /// Moves each row to the node whose index is `receiver`, a member of the control route.
     ToNode { receiver: Expr },
+}
+
+impl ExchangeKind {
+    /// Returns the column that a `ToHolders` appends if it outputs only the rows of other nodes.
+    pub fn get_sender_offset(&self) -> Option<ColumnId> {
+        if let Self::ToHolders { sender_offset, .. } = self { *sender_offset } else { None }
+    }
+
+    /// Whether the exchange looks up the holders of NULL.
+    pub fn routes_null_key(&self) -> bool {
+        match self {
+            Self::ToHolders { source, target, sender_offset, .. } => {
+                sender_offset.is_some() && source == target
+            }
+            kind => matches!(kind, Self::ToOwner { .. }),
+        }
+    }
 }
 
 /// How rows that meet on a node are reduced. The exchange's output is fully combined.

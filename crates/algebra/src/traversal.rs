@@ -203,7 +203,12 @@ impl Plan {
             }
             Self::Recursive(recursive) => recursive.fields.clone(),
             Self::Marginals(marginals) => marginals.fields.clone(),
-            Self::Exchange(exchange) => exchange.input.get_fields(),
+            Self::Exchange(exchange) => {
+                let mut fields = exchange.input.get_fields();
+                let offset = exchange.kind.get_sender_offset();
+                fields.extend(offset.map(|id| create_field(id, &DataType::BigInt)));
+                fields
+            }
             Self::Lookup(lookup) => lookup.scan.get_fields(),
             Self::NodeIndex(id) => vec![create_field(*id, &DataType::BigInt)],
         }

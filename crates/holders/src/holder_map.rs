@@ -101,6 +101,19 @@ impl HolderMap {
             .collect()
     }
 
+    /// As [`Self::find_partners`] within one `side`, on which NULL is a key too.
+    pub fn find_partners_with_null(&self, rank: NodeId, side: Side) -> NodeSet {
+        let mut partners = self.find_partners(rank, side, side);
+        let null_holders = self.get(NULL_CODE).map(|holders| holders.iterate_side(side));
+        let null_holders: NodeSet = null_holders.into_iter().flatten().collect();
+        // `rank` may hold NULL on another side only.
+        if null_holders.contains(rank) {
+            partners = partners.union(&null_holders);
+            partners.remove(rank);
+        }
+        partners
+    }
+
     /// Returns the listed holders of all non-NULL keys.
     pub fn list_ranks(&self) -> NodeSet {
         let lists = self.iterate_lists();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{ExchangeKind, KeySource, Plan};
+use cutwise_algebra::{KeySource, Plan};
 use cutwise_holders::{IndexSummary, Sides, WidespreadKeys};
 use cutwise_topology::Tree;
 use serde::{Deserialize, Serialize};
@@ -113,8 +113,9 @@ impl Metadata {
                 version: entry.publication.version,
                 sides,
 consults_null: plan.contains_operator(&|operator| {
-    let is_join = matches!(operator, Plan::Exchange(exchange) if matches!(exchange.kind, ExchangeKind::ToHolders { .. }));
-    !is_join && IndexDefinition::for_operator(operator).is_some_and(|required| definition.find_sides(&required).is_some())
+    let required = IndexDefinition::for_operator(operator);
+    !matches!(operator, Plan::Exchange(exchange) if !exchange.kind.routes_null_key())
+    && required.is_some_and(|required| definition.find_sides(&required).is_some())
 }),
                 widespread_keys: summary.widespread_keys.select_sides(sides),
                 search_hop_count: entry.choose_search_hop_count(),

@@ -14,7 +14,7 @@ use crate::aggregate::{Aggregation, Aggregator, stream_aggregate, stream_first_g
 use crate::collector::collect_rows;
 use crate::join::stream_join;
 use crate::relation::get_column_ids;
-use crate::runtime_filter::{RuntimeFilter, translate_filters};
+use crate::runtime_filter::{KeySelection, RuntimeFilter, find_source_column, translate_filters};
 use crate::scan::ScanPipeline;
 use crate::sort::stream_sort;
 use crate::stream::{
@@ -43,6 +43,19 @@ pub fn stream_local(
     sink: &mut dyn FnMut(Batch) -> Result<ControlFlow<()>>,
 ) -> Result<ControlFlow<()>> {
     Input::Plan(plan).stream(context, &[], sink)
+}
+
+/// As [`stream_local`], but may leave out the rows whose `key` is not in `selection`. The scans apply
+/// it to dictionary codes, so the operators above them compute little for the other keys.
+pub fn stream_selection(
+    plan: &Plan,
+    key: &Expr,
+    selection: KeySelection,
+    context: &LocalContext,
+    sink: &mut dyn FnMut(Batch) -> Result<ControlFlow<()>>,
+) -> Result<ControlFlow<()>> {
+    let filter = find_source_column(key).map(|id| RuntimeFilter::from_selection(id, selection));
+    Input::Plan(plan).stream(context, filter.as_slice(), sink)
 }
 
 /// Runs only the root operator of `plan` (`Filter`, `Project`, `Join`, `Aggregate`, `Window`,

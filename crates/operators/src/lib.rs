@@ -27,12 +27,13 @@ mod window;
 
 pub use context::{LocalContext, NodeResources};
 pub use cutwise_runtime::{MemoryBudget, Reservation};
-pub use execute::{apply_operator, combine_batches, execute_local, stream_local};
+pub use execute::{apply_operator, combine_batches, execute_local, stream_local, stream_selection};
 pub use keys::RowSet;
 pub use limits::OperatorLimits;
 pub use ordered::{estimate_streamed_row_count, streams_in_time_order};
 pub use profile::{OperatorKey, OperatorProfile, OperatorProfiler};
 pub use relation::{Relation, RowSource};
+pub use runtime_filter::KeySelection;
 pub use scan::{CacheStatistics, PartialCache, ScanSummary, measure_scan};
 pub use spill::{SpillDirectory, SpillFile, SpillStorage, convert_io_error};
 pub use summary::{FragmentSummary, summarize_fragment};

@@ -29,6 +29,17 @@ enum Condition {
     Keys(Rc<KeySet>),
     ExcludedKeys(Rc<KeySet>),
     Threshold(Threshold),
+    Test(ValueTest),
+}
+
+/// Tells which values of a column pass. It may pass NULL.
+pub type ValueTest = Rc<dyn Fn(&Arc<Column>) -> Vec<bool>>;
+
+/// The values of a column that a caller of [`stream_selection`](crate::stream_selection) needs.
+pub enum KeySelection {
+    /// Has no NULL. Unlike a test, a list lets a scan use zone maps and key indexes.
+    List(Arc<Column>),
+    Test(ValueTest),
 }
 
 /// The values of one key of a join's build side. Its indexes are built on first use.
@@ -49,6 +60,13 @@ impl RuntimeFilter {
         Self { column, condition: Condition::ExcludedKeys(KeySet::new(values)) }
     }
 
+    pub fn from_selection(column: ColumnId, selection: KeySelection) -> Self {
+        match selection {
+            KeySelection::List(values) => Self::from_keys(column, values),
+            KeySelection::Test(test) => Self { column, condition: Condition::Test(test) },
+        }
+    }
+
     pub fn from_threshold(column: ColumnId, threshold: Threshold) -> Self {
         Self { column, condition: Condition::Threshold(threshold) }
     }
@@ -62,15 +80,21 @@ impl RuntimeFilter {
         if let Condition::Keys(keys) = &self.condition { Some(&keys.values) } else { None }
     }
 
-    /// Whether the filter passes all values but those of a list, and NULL.
-    pub fn excludes_keys(&self) -> bool {
-        matches!(self.condition, Condition::ExcludedKeys(_))
+    /// Whether the filter has no list of the values that pass, and NULL may be one.
+    pub fn may_pass_null(&self) -> bool {
+        matches!(self.condition, Condition::ExcludedKeys(_) | Condition::Test(_))
     }
 
-    /// Whether both filters are copies of one that has or excludes a list of keys.
+    /// Whether both filters are copies of one that is no threshold.
     pub fn has_same_keys(&self, other: &Self) -> bool {
-        use Condition::{ExcludedKeys, Keys};
-        matches!((&self.condition, &other.condition), (Keys(left), Keys(right)) | (ExcludedKeys(left), ExcludedKeys(right)) if Rc::ptr_eq(left, right))
+        use Condition::{ExcludedKeys, Keys, Test};
+        match (&self.condition, &other.condition) {
+            (Keys(left), Keys(right)) | (ExcludedKeys(left), ExcludedKeys(right)) => {
+                Rc::ptr_eq(left, right)
+            }
+            (Test(left), Test(right)) => Rc::ptr_eq(left, right),
+            _ => false,
+        }
     }
 
     /// Whether a row of the zone can pass.
@@ -81,7 +105,7 @@ impl RuntimeFilter {
                     decide_predicate(predicate, &|_| Some(zone)) != PruningResult::NoRow
                 })
             }
-            Condition::ExcludedKeys(_) => true,
+            Condition::ExcludedKeys(_) | Condition::Test(_) => true,
             Condition::Keys(keys) => match &zone.range {
                 Some((min, max)) => keys.has_value_between(min, max),
                 None => !zone.is_all_null(),
@@ -94,6 +118,7 @@ impl RuntimeFilter {
         match &self.condition {
             Condition::Threshold(threshold) => threshold.select_rows(values),
             Condition::Keys(keys) => Ok(Some(keys.select_members(values, true))),
+            Condition::Test(test) => Ok(Some(find_set_indexes(&test(values)))),
             Condition::ExcludedKeys(keys) => {
                 let is_member = keys.get_members().borrow_mut().test_values(values, true);
                 Ok(Some(find_set_indexes(&map_slice(&is_member, |is_member| !is_member))))

@@ -18,6 +18,7 @@ use crate::planner::Planner;
 use crate::search::exchange_cache::Receivers;
 use crate::strategies::directory::{merge_by_directory, partition_by_directory};
 use crate::strategies::holder_exchange::{list_key_subsets, send_to_owners};
+use crate::strategies::overlaps::merge_overlapping_groups;
 use crate::strategies::partitioning::Partitioner;
 use crate::strategies::union::partition_union;
 
@@ -340,6 +341,9 @@ impl Planner<'_> {
             alternatives.extend(
                 list_key_subsets(keys).filter_map(|keys| merge_by_directory(self, input, keys)),
             );
+            if keys == input.list_merge_keys() {
+                alternatives.extend(merge_overlapping_groups(self, input));
+            }
             alternatives.extend(keys.iter().filter_map(|key| partition_union(self, input, key)));
             let receivers = self.choose_shuffle_receivers(&input.nodes);
             let key_count: f64 =

@@ -52,7 +52,7 @@ impl PlanAlternative {
         }
     }
 
-    fn get_unshared_cost(&self) -> Cost {
+    pub fn get_unshared_cost(&self) -> Cost {
         let mut cost = self.cost;
         self.shared_costs.iter().for_each(|(_, value_cost)| cost.subtract_work(value_cost));
         cost

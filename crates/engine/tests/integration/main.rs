@@ -56,6 +56,7 @@ mod roles;
 mod routed_writes;
 mod schema_changes;
 mod sessions;
+mod shared_keys;
 mod shared_runs;
 mod sliced_index;
 mod stages;

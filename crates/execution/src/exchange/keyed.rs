@@ -91,6 +91,7 @@ impl ExchangeRun<'_> {
         keys: &[Expr],
         [source, target]: [&KeySource; 2],
         receivers: &NodeSet,
+        routes_null: bool,
         communicator: &Communicator,
     ) -> JobResult<Batch> {
         let rank = communicator.rank();
@@ -99,20 +100,23 @@ impl ExchangeRun<'_> {
         let (source_side, target_side) =
             (find_side(definition, source)?, find_side(definition, target)?);
         let mut partners = Partners::default();
+        let find_partners = |own_side, other_side| match routes_null {
+            true => view.map.find_partners_with_null(rank, own_side),
+            false => view.map.find_partners(rank, own_side, other_side),
+        };
         if self.senders.contains(rank) {
-            partners.receivers =
-                view.map.find_partners(rank, source_side, target_side).intersection(receivers);
+            partners.receivers = find_partners(source_side, target_side).intersection(receivers);
         }
         if receivers.contains(rank) {
-            partners.senders =
-                view.map.find_partners(rank, target_side, source_side).intersection(self.senders);
+            partners.senders = find_partners(target_side, source_side).intersection(self.senders);
         }
+        let is_routed = move |code| routes_null || code != NULL_CODE;
         let (mut lookup, mut other_receivers) =
             (HolderLookup::new(view.map.clone()), receivers.clone());
         other_receivers.remove(rank);
         let mut partitions = self
             .partition_rows(&rows, keys, move |code, destinations| {
-                match lookup.find_holders(code).filter(|_| code != NULL_CODE) {
+                match lookup.find_holders(code).filter(|_| is_routed(code)) {
                     Some(holders) if holders.is_widespread_on(target_side) => {
                         destinations.push(Destination::Tree)
                     }
@@ -134,7 +138,7 @@ impl ExchangeRun<'_> {
             let codes = compute_codes(&evaluate_keys(keys, self.fields, &own_rows)?);
             let mut lookup = HolderLookup::new(view.map.clone());
             let is_kept = |code| {
-                code == NULL_CODE
+                !is_routed(code)
                     || lookup
                         .find_holders(code)
                         .is_none_or(|holders| !holders.is_widespread_on(target_side))
@@ -143,7 +147,8 @@ impl ExchangeRun<'_> {
         }
         let tree_channel = communicator.fork_clock();
         let spread_rows = async {
-            if !view.widespread_keys.has_key(source_side, target_side) {
+            let has_widespread_null = routes_null && view.widespread_keys.has_null(source_side);
+            if !has_widespread_null && !view.widespread_keys.has_key(source_side, target_side) {
                 return Ok(widespread_rows);
             }
             let gathered = self
@@ -179,15 +184,7 @@ impl ExchangeRun<'_> {
         let side = find_side(definition, source)?;
         let mut others = NodeSet::new();
         if self.senders.contains(rank) {
-            others = view.map.find_partners(rank, side, side);
-            // This rank may hold NULL on another side only.
-            let null_holders = view.map.get(NULL_CODE).map(|holders| holders.iterate_side(side));
-            let null_holders: NodeSet = null_holders.into_iter().flatten().collect();
-            if null_holders.contains(rank) {
-                others = others.union(&null_holders);
-            }
-            others = others.intersection(self.senders);
-            others.remove(rank);
+            others = view.map.find_partners_with_null(rank, side).intersection(self.senders);
         }
         let (mut lookup, senders) = (HolderLookup::new(view.map.clone()), self.senders.clone());
         let mut partitions = self

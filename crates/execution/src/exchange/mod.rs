@@ -6,6 +6,7 @@ mod keyed;
 mod link_loads;
 mod lookup;
 mod merge_buffer;
+mod other_holders;
 mod private_rows;
 mod received_rows;
 mod reduce;
@@ -86,6 +87,7 @@ impl Interpreter<'_> {
             );
         let measure = Overflow::Measure { byte_limit, key_count, may_spill };
         let overflow = match &exchange.kind {
+            ExchangeKind::ToHolders { sender_offset: Some(_), .. } => Overflow::Skip,
             _ if keeps_own_rows => Overflow::Defer,
             ExchangeKind::ToOwner { combine: Combine::Merge { .. }, .. } => {
                 // Each reader of a shared output would compute its own copy.
@@ -181,8 +183,12 @@ impl Interpreter<'_> {
             ExchangeKind::Broadcast { route } => {
                 return run.broadcast(rows, self.get_route(*route)?, communicator).await;
             }
-            ExchangeKind::ToHolders { keys, source, target, receivers } => {
-                run.send_to_holders(rows, keys, [source, target], receivers, communicator).await
+            ExchangeKind::ToHolders { keys, source, target, receivers, sender_offset: None } => {
+                run.send_to_holders(rows, keys, [source, target], receivers, false, communicator)
+                    .await
+            }
+            ExchangeKind::ToHolders { .. } => {
+                run.send_to_other_holders(rows, &exchange.kind, communicator).await
             }
             ExchangeKind::ToOwner { keys, source, combine } => {
                 let needs_live_owner = keyed::precedes_other_index(exchange, source, self.program);

@@ -1,6 +1,8 @@
 //! Lets the rows that stay on a rank stream past an exchange over a holder index.
 
+use std::cell::RefCell;
 use std::ops::ControlFlow;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use cutwise_algebra::{
@@ -12,7 +14,7 @@ use cutwise_expression::{Expr, Field};
 use cutwise_holders::{HolderLookup, HolderMap, NULL_CODE, compute_codes};
 use cutwise_job::JobResult;
 use cutwise_metadata::IndexDefinition;
-use cutwise_operators::{LocalContext, Relation, stream_local};
+use cutwise_operators::{KeySelection, LocalContext, Relation, stream_local, stream_selection};
 use cutwise_types::{Batch, ColumnData, Result};
 
 use super::evaluate_keys;
@@ -30,10 +32,10 @@ impl Interpreter<'_> {
     ) -> JobResult<StageOutput> {
         let Some(pipeline) = input.deferred.clone() else { return Ok(input) };
         let (keys, definition, keeps_private_rows) = match &exchange.kind {
-            ExchangeKind::ToHolders { keys, source, target, receivers } => (
+            ExchangeKind::ToHolders { keys, source, target, receivers, sender_offset } => (
                 keys.clone(),
                 IndexDefinition::for_pair(source, target),
-                receivers.contains(self.rank.id()),
+                sender_offset.is_none() && receivers.contains(self.rank.id()),
             ),
             ExchangeKind::ToOwner { keys, source, .. } => {
                 (keys.clone(), IndexDefinition::for_pair(source, source), true)
@@ -46,13 +48,10 @@ impl Interpreter<'_> {
             _ => Combine::Concatenate,
         };
         let split_rows = move |context: &LocalContext| {
-            let candidates = select_listed_keys(&pipeline, &keys, &holders, stage.to_key_set_id());
-            let shared_rows = select_shared_rows(
-                candidates.as_ref().unwrap_or(&pipeline),
-                &keys,
-                holders,
-                context,
-            )?;
+            let shared_rows = select_shared_rows(&pipeline, &keys, holders, context)?;
+            if !keeps_private_rows {
+                return Ok(shared_rows.into());
+            }
             let is_merged = |key_count| matches!(&pipeline.plan, Plan::Aggregate(aggregate) if !aggregate.is_optional && aggregate.group_by.len() == key_count);
             let combine = match combine {
                 Combine::Merge { key_count, .. } if is_merged(key_count) => Combine::Concatenate,
@@ -64,44 +63,27 @@ impl Interpreter<'_> {
                 let plan = &mut Arc::make_mut(&mut private_rows).plan;
                 *plan = merge_groups(std::mem::take(plan), key_count, functions);
             }
-            Ok(StageOutput {
-                deferred: keeps_private_rows.then_some(private_rows),
-                ..shared_rows.into()
-            })
+            Ok(StageOutput { deferred: Some(private_rows), ..shared_rows.into() })
         };
         Ok(self.compute_rows(usize::MAX, split_rows).await?)
     }
 }
 
-/// Returns `pipeline` with only the keys of `holders`, if those are integers, which are their own codes.
-/// The join's key filter reaches the scan, so an aggregate computes only the groups of those keys.
-fn select_listed_keys(
-    pipeline: &Pipeline,
-    keys: &[Expr],
-    holders: &HolderMap,
-    id: RelationId,
-) -> Option<Pipeline> {
-    let [key] = keys else { return None };
-    if !key.get_type().is_integer() || holders.get(NULL_CODE).is_some() {
-        return None;
+fn test_keys(lookup: &mut HolderLookup, keys: &Batch) -> Vec<bool> {
+    compute_codes(keys).into_iter().map(|code| lookup.find_holders(code).is_some()).collect()
+}
+
+/// Selects the values of `key` that `holders` has.
+fn select_listed_keys(key: &Expr, holders: Arc<HolderMap>) -> KeySelection {
+    if key.get_type().is_integer() && holders.get(NULL_CODE).is_none() {
+        // An integer is its own code, but the one that equals `NULL_CODE` has the next code.
+        let codes = holders.get_codes().iter().copied().chain([NULL_CODE]);
+        return KeySelection::List(Arc::new(ColumnData::Integer(codes.collect()).into()));
     }
-    let Pipeline { plan, mut relations } = pipeline.clone();
-    let field = ColumnAllocator::start_above(&plan).allocate_field(key.get_type().clone());
-    // The integer that equals `NULL_CODE` has the next code.
-    let codes = Vec::from_iter(holders.iter().map(|(code, _)| code).chain([NULL_CODE]));
-    let batch = Batch {
-        row_count: codes.len(),
-        columns: vec![Arc::new(ColumnData::Integer(codes).into())],
-    };
-    relations.insert(id, Relation::new(vec![field.clone()], batch));
-    let join_key = JoinKey { left: key.clone(), right: field.to_expr(), nulls_equal: false };
-    let plan = plan.join(
-        JoinKind::Semi,
-        Plan::Reference { id, fields: vec![field] },
-        vec![join_key],
-        None,
-    );
-    Some(Pipeline { plan, relations })
+    let lookup = RefCell::new(HolderLookup::new(holders));
+    KeySelection::Test(Rc::new(move |values| {
+        test_keys(&mut lookup.borrow_mut(), &Batch::new(vec![values.clone()], values.len()))
+    }))
 }
 
 fn select_shared_rows(
@@ -110,20 +92,24 @@ fn select_shared_rows(
     holders: Arc<HolderMap>,
     context: &LocalContext,
 ) -> Result<Relation> {
-    let fields = pipeline.plan.get_fields();
+    let Pipeline { plan, .. } = pipeline;
+    let fields = plan.get_fields();
     if holders.is_empty() {
         return Ok(Relation::empty(fields));
     }
-    let mut lookup = HolderLookup::new(holders);
+    let mut lookup = HolderLookup::new(holders.clone());
     let (mut chunks, mut reservation) = (Vec::new(), context.reserve_memory(0)?);
-    let _ = stream_local(&pipeline.plan, &pipeline.create_context(context), &mut |chunk| {
-        let codes = compute_codes(&evaluate_keys(keys, &fields, &chunk)?).into_iter();
-        let rows =
-            chunk.filter(&Vec::from_iter(codes.map(|code| lookup.find_holders(code).is_some())));
+    let sink = &mut |chunk: Batch| {
+        let rows = chunk.filter(&test_keys(&mut lookup, &evaluate_keys(keys, &fields, &chunk)?));
         reservation.grow(rows.estimate_bytes())?;
         chunks.extend((!rows.is_empty()).then_some(rows));
         Ok(ControlFlow::Continue(()))
-    })?;
+    };
+    let context = &pipeline.create_context(context);
+    let _ = match keys {
+        [key] => stream_selection(plan, key, select_listed_keys(key, holders), context, sink)?,
+        _ => stream_local(plan, context, sink)?,
+    };
     let rows = Batch::concatenate(fields.len(), &chunks);
     Relation::reserve(fields, rows, &context.resources.memory)
 }

@@ -83,6 +83,8 @@ pub(crate) enum Overflow {
     /// The consumers run the pipeline themselves, also if memory is short. If it has an operator
     /// that blocks, its output is spilled instead.
     Defer,
+    /// As `Defer`, whatever the size, because the only consumer selects a part of the rows.
+    Skip,
     /// As `Defer`, even if an operator blocks, provided that all runs meet the agreement.
     Recompute(Agreement),
     /// Once the encoded rows also exceed `byte_limit`, they are only counted.
@@ -193,6 +195,10 @@ impl Pipeline {
         let context = &self.create_context(context);
         let (is_held, is_deferrable, may_spill) = match overflow {
             Overflow::Hold => (true, false, false),
+            Overflow::Skip => {
+                let rows = Relation::empty(self.plan.get_fields());
+                return Ok(StageOutput { deferred: Some(self.clone()), ..rows.into() });
+            }
             Overflow::Defer => {
                 let is_blocking = self.is_blocking(context);
                 (false, !is_blocking, is_blocking)

@@ -137,7 +137,7 @@ impl<'a> ColumnFilter<'a> {
     ) -> Result<Option<Self>> {
         let Some(index) = condition.find_column() else { return Ok(None) };
         // NULL has no code.
-        if matches!(condition, Condition::Keys(filter) if filter.excludes_keys())
+        if matches!(condition, Condition::Keys(filter) if filter.may_pass_null())
             && segment.get_zone(index).is_none_or(|zone| zone.null_count > 0)
         {
             return Ok(None);

@@ -138,6 +138,7 @@ fn is_ordered_by(rows: &PlanAlternative, time: &Expr) -> bool {
         // The rows that stay on their node stream past these.
         Plan::Exchange(exchange) => {
             matches!(exchange.kind, ExchangeKind::ToHolders { .. } | ExchangeKind::ToOwner { .. })
+                && exchange.kind.get_sender_offset().is_none()
                 && is_ordered_by(input, time)
         }
         _ => false,

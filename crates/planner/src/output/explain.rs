@@ -253,8 +253,9 @@ impl ExplainWriter<'_> {
             Plan::At { nodes, .. } => format!("At {}", self.format_nodes(nodes)),
             Plan::Exchange(exchange) => {
                 let kind = match &exchange.kind {
-                    ExchangeKind::ToHolders { keys, target, .. } => format!(
-                        "ToHolders [{}] of {}",
+                    ExchangeKind::ToHolders { keys, target, sender_offset, .. } => format!(
+                        "ToHolders{} [{}] of {}",
+                        if sender_offset.is_some() { " others" } else { "" },
                         keys.iter().format(", "),
                         self.get_table_name(target.table)
                     ),

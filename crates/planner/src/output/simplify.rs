@@ -1,6 +1,6 @@
 //! Local rewrites of the chosen plan, which make it smaller to send or faster to run.
 
-use cutwise_algebra::{Aggregate, AggregateCall, Plan, pass_fields};
+use cutwise_algebra::{Aggregate, AggregateCall, JoinKind, Plan, pass_fields};
 use cutwise_expression::{ColumnId, Expr, Field};
 
 /// The children of `plan` must be simplified.
@@ -11,8 +11,57 @@ pub fn simplify_operator(mut plan: Plan) -> Plan {
     match plan {
         Plan::Project { input, columns } if columns == pass_fields(input.get_fields()) => *input,
         Plan::Aggregate(aggregate) => push_below_union(*aggregate),
+        Plan::Filter { input, predicate } if excludes_groups(&input) && !predicate.can_fail() => {
+            filter_groups_first(*input, predicate)
+        }
         other => other,
     }
+}
+
+/// Whether `plan` is an aggregate without a few groups that other nodes share, or a union with one.
+fn excludes_groups(plan: &Plan) -> bool {
+    match plan {
+        Plan::Join(join) => join.kind == JoinKind::Anti && matches!(join.left, Plan::Aggregate(_)),
+        Plan::UnionAll { inputs, .. } => inputs.iter().any(excludes_groups),
+        Plan::Project { input, columns } => {
+            columns.iter().all(|(_, expr)| expr.as_column().is_some()) && excludes_groups(input)
+        }
+        _ => false,
+    }
+}
+
+/// Moves a filter on `predicate` below the anti joins that [`excludes_groups`] finds.
+fn filter_groups_first(plan: Plan, predicate: Expr) -> Plan {
+    let rename = |columns: &[(ColumnId, Expr)]| {
+        predicate.clone().substitute_columns(&|id| find_definition(columns, id))
+    };
+    match plan {
+        plan if !excludes_groups(&plan) => plan.filter(predicate),
+        Plan::Join(mut join) => {
+            join.left = join.left.filter(predicate);
+            Plan::Join(join)
+        }
+        Plan::Project { input, columns } => {
+            filter_groups_first(*input, rename(&columns)).project(columns)
+        }
+        Plan::UnionAll { inputs, fields } => {
+            let filter_input = |input: Plan| {
+                let predicate = rename(&pair_fields(&fields, &input));
+                filter_groups_first(input, predicate)
+            };
+            Plan::UnionAll { inputs: inputs.into_iter().map(filter_input).collect(), fields }
+        }
+        plan => plan.filter(predicate),
+    }
+}
+
+/// Defines each of the `fields` of a union by the column of its `input`.
+fn pair_fields(fields: &[Field], input: &Plan) -> Vec<(ColumnId, Expr)> {
+    fields
+        .iter()
+        .zip(input.get_fields())
+        .map(|(field, source)| (field.id, source.to_expr()))
+        .collect()
 }
 
 pub fn find_definition(columns: &[(ColumnId, Expr)], id: ColumnId) -> Option<Expr> {
@@ -52,11 +101,7 @@ fn push_below_union(aggregate: Aggregate) -> Plan {
         Plan::Aggregate(Box::new(Aggregate { input, group_by, calls, is_optional }))
     };
     let aggregate_input = |input: Plan| {
-        let renames: Vec<(ColumnId, Expr)> = fields
-            .iter()
-            .zip(input.get_fields())
-            .map(|(field, source)| (field.id, source.to_expr()))
-            .collect();
+        let renames = pair_fields(&fields, &input);
         let renamed = simplify_operator(input.project(renames));
         simplify_operator(create_aggregate(renamed, group_by.clone(), calls.clone()))
     };

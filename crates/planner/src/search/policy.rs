@@ -73,6 +73,11 @@ impl SearchPolicy {
         self.draw_random(salt).map_or(0.0, |random| (random % 1000) as f64 - 300.0)
     }
 
+    /// Cancels the mean bias of an exchange that a strategy needs several of, and a little more.
+    pub fn get_follow_up_discount_seconds(self) -> f64 {
+        if matches!(self, Self::Perturbed { .. }) { 300.0 } else { 0.0 }
+    }
+
     /// Returns the rows of a first prefix join, if they do not follow from the estimates.
     pub fn get_forced_prefix_size(self) -> Option<f64> {
         matches!(self, Self::Perturbed { .. }).then_some(3.0)

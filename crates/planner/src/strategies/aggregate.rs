@@ -18,17 +18,18 @@ use crate::output::simplify::build_merge;
 use crate::planner::Planner;
 use crate::strategies::duplicates::aggregate_weighted_rows;
 use crate::strategies::group_join::defer_unmatched_groups;
+use crate::strategies::overlaps::select_among_holders;
 use crate::strategies::percentile::narrow_percentiles;
 
 type NamedCall = (ColumnId, AggregateCall);
 
 /// Two aggregates and a projection, of which the first aggregate computes a histogram.
-struct HistogramStages {
-    inner_keys: Vec<(ColumnId, Expr)>,
-    inner_calls: Vec<NamedCall>,
-    outer_keys: Vec<(ColumnId, Expr)>,
-    outer_calls: Vec<NamedCall>,
-    results: Vec<(ColumnId, Expr)>,
+pub struct HistogramStages {
+    pub inner_keys: Vec<(ColumnId, Expr)>,
+    pub inner_calls: Vec<NamedCall>,
+    pub outer_keys: Vec<(ColumnId, Expr)>,
+    pub outer_calls: Vec<NamedCall>,
+    pub results: Vec<(ColumnId, Expr)>,
 }
 
 fn takes_multiplicity(call: &AggregateCall) -> bool {
@@ -213,6 +214,7 @@ fn plan_holistic_calls(
             &stages,
         ));
     }
+    alternatives.extend(select_among_holders(planner, aggregate, &input, value, build_stages));
     // A join may have far more rows than its partial histograms.
     if planner.has_search_budget() && is_join_tree(&aggregate.input, false) {
         let stages = build_stages(value);

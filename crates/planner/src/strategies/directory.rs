@@ -250,11 +250,18 @@ fn estimate_remote_rows(
         / input.nodes.len().max(receivers.len()) as f64
         * (1.0 - remote_share);
     let profile = Profile { reductions: Default::default(), ..input.profile.clone() };
-    let count = ((1.0 - resident_share) * input.count_combined_rows())
+    let source = input.profile.find_key_source(keys.iter());
+    let holders =
+        source.and_then(|source| planner.context.statistics.get_holders(&source, &source));
+    let moved_share = holders.map_or(0.0, |holders| {
+        let shared_share = holders.transfer_count as f64 / holders.key_count.max(1) as f64;
+        (shared_share / SHARED_ROWS_PER_REMOTE_ROW).min(UNSEEN_REMOTE_SHARE)
+    });
+    let count = ((1.0 - resident_share).max(moved_share) * input.count_combined_rows())
         .max(planner.estimator.find_observed_row_count(lineage, &profile));
     let mut sample = input.clone();
     sample.profile.sample_rows(UNSEEN_REMOTE_SHARE);
-    let is_guess = count < sample.profile.row_count;
+    let is_guess = count <= sample.profile.row_count;
     let slack_bytes =
         f64::from(is_guess) * planner.estimator.estimate_message_size(&sample).sent_bytes;
     RemoteRows { lineage, count, slack_bytes }

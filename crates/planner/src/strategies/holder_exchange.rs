@@ -4,12 +4,14 @@ use std::rc::Rc;
 
 use cutwise_algebra::{ExchangeKind, JoinKey, KeySource};
 use cutwise_expression::Expr;
+use cutwise_types::DataType;
 use itertools::Itertools;
 
 use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::context::Setup;
 use crate::cost::cpu::estimate_indexing_seconds;
 use crate::cost::network::Transfer;
+use crate::estimation::profile::ColumnProfile;
 use crate::exchange::{MESSAGE_OVERHEAD_BYTES, profile_combined_rows};
 use crate::planner::Planner;
 
@@ -17,6 +19,9 @@ use crate::planner::Planner;
 const BUILD_PASS_COUNT: f64 = 9.0;
 /// How often a key that is newer than an index proves to be shared, so that the plan runs twice.
 const RERUN_PROBABILITY: f64 = 0.05;
+/// A strategy that sends only to other holders has this many exchanges, which share one setup.
+const EXCHANGES_PER_STRATEGY: f64 = 2.0;
+
 /// The traffic of one exchange, and the build of its index.
 struct HolderCost {
     transfer: Transfer,
@@ -35,10 +40,15 @@ pub fn send_to_holders(
     let build_exchange = |keys: &[&JoinKey]| {
         let source = right.profile.find_key_source(keys.iter().map(|key| &key.right))?;
         let target = left.profile.find_key_source(keys.iter().map(|key| &key.left))?;
-        let cost = price_holder_exchange(planner, right, left, &source, &target)?;
+        let cost = price_holder_exchange(planner, right, left, [&source, &target], 1.0)?;
         let keys = keys.iter().map(|key| key.right.clone()).collect();
-        let kind =
-            ExchangeKind::ToHolders { keys, source, target, receivers: (*left.nodes).clone() };
+        let kind = ExchangeKind::ToHolders {
+            keys,
+            source,
+            target,
+            receivers: (*left.nodes).clone(),
+            sender_offset: None,
+        };
         let mut profile = right.profile.clone();
         profile.clear_placement();
         let mut exchange =
@@ -56,40 +66,78 @@ pub fn send_to_owners(
     input: &Rc<PlanAlternative>,
     keys: &[Expr],
 ) -> PlanAlternatives {
-    let build_exchange = |keys: &[Expr]| {
-        let source = input.profile.find_key_source(keys.iter())?;
-        let cost = price_holder_exchange(planner, input, input, &source, &source)?;
-        let mut profile = profile_combined_rows(input, input.profile.node_count);
-        profile.largest_share = input.profile.largest_share;
-        profile.is_at_source = input.profile.is_at_source;
-        profile.partition_keys = keys.iter().map(Expr::as_column).collect();
-        for (column, original) in profile.columns.iter_mut().zip(&input.profile.columns) {
-            column.estimate.local_distinct_count = original.estimate.local_distinct_count;
-            column.estimate.remote_share = original.estimate.remote_share;
-            // All composite keys with a NULL have one owner, which need not hold their parts.
-            if matches!(keys, [key] if key.as_column() == Some(column.field.id)) {
-                column.origin = original.origin.clone().restrict_to_code();
-            }
-        }
-        profile.limit_distinct_counts();
-        let kind =
-            ExchangeKind::ToOwner { keys: keys.to_vec(), source, combine: input.combine.clone() };
-        let mut exchange =
-            planner.create_exchange(input, kind, input.nodes.clone(), profile, cost.transfer);
-        exchange.cost.overhead_seconds += cost.overhead_seconds;
-        exchange.setup = cost.setup;
-        Some(Rc::new(exchange))
-    };
-    list_key_subsets(keys).filter_map(build_exchange).collect()
+    list_key_subsets(keys).filter_map(|keys| send_to_owner(planner, input, keys, 1.0)).collect()
 }
 
-/// Returns `None` if the index is disabled, or cannot be built within the time budget.
+/// The estimates of `input` are those of the `key_share` of the keys that includes the shared ones.
+pub fn send_to_owner(
+    planner: &Planner,
+    input: &Rc<PlanAlternative>,
+    keys: &[Expr],
+    key_share: f64,
+) -> Option<Rc<PlanAlternative>> {
+    let source = input.profile.find_key_source(keys.iter())?;
+    let cost = price_holder_exchange(planner, input, input, [&source, &source], key_share)?;
+    let mut profile = profile_combined_rows(input, input.profile.node_count);
+    profile.largest_share = input.profile.largest_share;
+    profile.is_at_source = input.profile.is_at_source;
+    profile.partition_keys = keys.iter().map(Expr::as_column).collect();
+    for (column, original) in profile.columns.iter_mut().zip(&input.profile.columns) {
+        column.estimate.local_distinct_count = original.estimate.local_distinct_count;
+        column.estimate.remote_share = original.estimate.remote_share;
+        // All composite keys with a NULL have one owner, which need not hold their parts.
+        if matches!(keys, [key] if key.as_column() == Some(column.field.id)) {
+            column.origin = original.origin.clone().restrict_to_code();
+        }
+    }
+    profile.limit_distinct_counts();
+    let kind =
+        ExchangeKind::ToOwner { keys: keys.to_vec(), source, combine: input.combine.clone() };
+    let mut exchange =
+        planner.create_exchange(input, kind, input.nodes.clone(), profile, cost.transfer);
+    exchange.cost.overhead_seconds += cost.overhead_seconds;
+    exchange.setup = cost.setup;
+    Some(Rc::new(exchange))
+}
+
+/// Copies each of `rows` to the other nodes where `receiver` may have its `key`, and appends the
+/// column `sender_offset`. The estimates of `rows` are those of the `key_share` of the keys that is shared.
+pub fn send_to_other_holders(
+    planner: &Planner,
+    rows: &Rc<PlanAlternative>,
+    key: &Expr,
+    receiver: &PlanAlternative,
+    [source, target]: [&KeySource; 2],
+    key_share: f64,
+) -> Option<Rc<PlanAlternative>> {
+    let cost = price_holder_exchange(planner, rows, receiver, [source, target], key_share)?;
+    let offset = planner.allocate_field(DataType::BigInt);
+    let kind = ExchangeKind::ToHolders {
+        keys: vec![key.clone()],
+        source: source.clone(),
+        target: target.clone(),
+        receivers: (*receiver.nodes).clone(),
+        sender_offset: Some(offset.id),
+    };
+    let mut profile = rows.profile.clone();
+    profile.clear_placement();
+    profile.columns.push(ColumnProfile::guess(offset, 2.0));
+    let mut exchange =
+        planner.create_exchange(rows, kind, receiver.nodes.clone(), profile, cost.transfer);
+    exchange.cost.overhead_seconds += cost.overhead_seconds / EXCHANGES_PER_STRATEGY;
+    exchange.cost.overhead_seconds -= planner.policy.get_follow_up_discount_seconds();
+    exchange.setup = cost.setup;
+    Some(Rc::new(exchange))
+}
+
+/// `sender` has the `key_share` of the keys of `source` that includes the shared ones. Returns `None`
+/// if the index is disabled, or cannot be built within the time budget.
 fn price_holder_exchange(
     planner: &Planner,
     sender: &PlanAlternative,
     receiver: &PlanAlternative,
-    source: &KeySource,
-    target: &KeySource,
+    [source, target]: [&KeySource; 2],
+    key_share: f64,
 ) -> Option<HolderCost> {
     if !planner.options.holder_index {
         return None;
@@ -119,7 +167,7 @@ fn price_holder_exchange(
         }
     };
     let size = planner.estimator.estimate_message_size(sender);
-    let key_count = holders.key_count.max(1) as f64;
+    let key_count = holders.key_count.max(1) as f64 * key_share;
     let observed = planner.estimator.find_observed_size(sender).copied().unwrap_or_default();
     let shared_bytes = (size.sent_bytes * holders.transfer_count as f64 / key_count)
         .max(observed.routed_byte_count as f64);

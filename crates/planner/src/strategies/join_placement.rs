@@ -16,6 +16,7 @@ use crate::strategies::holder_exchange::send_to_holders;
 use crate::strategies::key_filter::{apply_key_filter, is_selective};
 use crate::strategies::lookup::join_by_lookup;
 use crate::strategies::outer_join::join_at_right;
+use crate::strategies::overlaps::deliver_overlapping_rows;
 use crate::strategies::partitioning::join_in_partitions;
 use crate::strategies::union::{deliver_union_inputs, join_union_inputs, join_with_union_inputs};
 
@@ -152,6 +153,7 @@ pub fn deliver_matches(
     let mut deliveries = planner.broadcast_rows(right, &left.nodes);
     if left.nodes.len() > 1 && right.nodes.len() > 1 {
         deliveries.extend(send_to_holders(planner, left, right, &join.keys));
+        deliveries.extend(deliver_overlapping_rows(planner, join, left, right));
         deliveries.extend(deliver_union_inputs(planner, join, left, right));
         let null_safe_keys = join.keys.iter().filter(|key| key.nulls_equal);
         deliveries

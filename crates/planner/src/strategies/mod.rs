@@ -12,6 +12,7 @@ pub mod join_placement;
 pub mod key_filter;
 pub mod lookup;
 pub mod outer_join;
+pub mod overlaps;
 pub mod partitioning;
 pub mod percentile;
 pub mod prefix_join;

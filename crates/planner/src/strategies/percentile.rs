@@ -33,9 +33,9 @@ const MAX_LOCAL_BUCKET_COUNT: f64 = 32_768.0;
 const POSITION_MARGIN: f64 = 3.0;
 
 /// Rows that each have the least and the greatest value of their group's range for each fraction.
-struct RangedRows {
-    rows: Rc<PlanAlternative>,
-    ranges: Vec<[Expr; 2]>,
+pub struct RangedRows {
+    pub rows: Rc<PlanAlternative>,
+    pub ranges: Vec<[Expr; 2]>,
 }
 
 /// Returns the fractions of a percentile `call`, each for an ascending sort.
@@ -57,8 +57,16 @@ fn list_fractions(call: &AggregateCall) -> Option<Vec<f64>> {
     fractions.collect::<Option<Vec<_>>>().filter(|fractions| !fractions.is_empty())
 }
 
+/// Returns the ascending fractions of all `calls`, or `None` unless those are percentiles with few.
+pub fn list_all_fractions<'a>(calls: impl Iterator<Item = &'a AggregateCall>) -> Option<Vec<f64>> {
+    let mut fractions = calls.map(list_fractions).collect::<Option<Vec<_>>>()?.concat();
+    fractions.sort_by(f64::total_cmp);
+    fractions.dedup();
+    Some(fractions).filter(|fractions| fractions.len() <= MAX_FRACTION_COUNT)
+}
+
 /// Returns a nondecreasing function of `value` that is the identity within the ascending `ranges`.
-fn clamp_value(value: &Expr, ranges: &[[Expr; 2]]) -> Expr {
+pub fn clamp_value(value: &Expr, ranges: &[[Expr; 2]]) -> Expr {
     let compare =
         |function, bound: &Expr| Expr::predicate(function, vec![value.clone(), bound.clone()]);
     let mut branches = Vec::new();
@@ -89,15 +97,12 @@ pub fn narrow_percentiles<'a>(
     multiplicity: Option<&Expr>,
     calls: impl Iterator<Item = &'a AggregateCall>,
 ) -> Option<(Rc<PlanAlternative>, Field)> {
-    let mut fractions = calls.map(list_fractions).collect::<Option<Vec<_>>>()?.concat();
-    fractions.sort_by(f64::total_cmp);
-    fractions.dedup();
+    let fractions = list_all_fractions(calls)?;
     let count_distinct = |expr: &Expr| input.profile.estimate_expr(expr).distinct_count;
     let group_size = input.profile.row_count / keys.iter().map(count_distinct).product::<f64>();
     let value_count = count_distinct(value).min(group_size).max(4.0);
     // A histogram with fewer values than a round has buckets costs less than that round.
     if input.nodes.is_empty()
-        || fractions.len() > MAX_FRACTION_COUNT
         || !planner.policy.make_choice(value_count > MAX_SENT_BUCKET_COUNT, input.lineage)
     {
         return None;
@@ -113,19 +118,15 @@ pub fn narrow_percentiles<'a>(
         let buckets =
             count_buckets(planner, &ranged, keys, value, multiplicity, bucket_count as i64);
         let fractions = if level == 0 { &fractions[..1] } else { &fractions };
-        ranged = join_ranges(
-            planner,
-            rows,
-            keys,
-            &select_ranges(planner, &buckets, keys.len(), fractions),
-        );
+        let ranges = select_ranges(planner, &buckets, keys.len(), fractions);
+        ranged = join_ranges(planner, rows, keys, &planner.broadcast_rows(&ranges, &rows.nodes)[0]);
     }
     let clamped_count = 2.0 * bucket_count * fractions.len() as f64;
     Some(append_column(planner, &ranged.rows, clamp_value(value, &ranged.ranges), clamped_count))
 }
 
 /// Appends `expr`, which has about `value_count` values in each group.
-fn append_column(
+pub fn append_column(
     planner: &Planner,
     input: &Rc<PlanAlternative>,
     expr: Expr,
@@ -243,7 +244,8 @@ fn select_ranges(
     planner.apply_operator(ranges, &planner.apply_operator(Plan::Window(Box::new(window)), buckets))
 }
 
-fn join_ranges(
+/// `ranges` has, on the nodes of `rows`, the keys and then the bounds of each range.
+pub fn join_ranges(
     planner: &Planner,
     rows: &Rc<PlanAlternative>,
     keys: &[Expr],
@@ -263,7 +265,7 @@ fn join_ranges(
         keys: keys.collect(),
         residual: None,
     };
-    let rows = planner.apply_join(&join, rows, &planner.broadcast_rows(ranges, &rows.nodes)[0]);
+    let rows = planner.apply_join(&join, rows, ranges);
     RangedRows { rows, ranges: columns[join.keys.len()..].as_chunks().0.to_vec() }
 }
 

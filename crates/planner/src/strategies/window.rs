@@ -10,6 +10,7 @@ use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::planner::Planner;
 use crate::strategies::as_of::limit_matches;
 use crate::strategies::duplicates::plan_limited_copies;
+use crate::strategies::overlaps::apply_window_in_place;
 use crate::strategies::window_totals::join_with_totals;
 
 /// Plans `window` followed by a filter on `predicate`.
@@ -38,6 +39,7 @@ pub fn plan_window(
     let keys = window.partition_by.clone();
     let mut results =
         planner.apply_to_partitions(&Plan::Window(Box::new(window.clone())), &inputs, &keys);
+    results.extend(inputs.iter().flat_map(|input| apply_window_in_place(planner, &window, input)));
     results.extend(inputs.iter().flat_map(|input| join_with_totals(planner, input, &window)));
     Ok(results
         .iter()

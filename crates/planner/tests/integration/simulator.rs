@@ -211,10 +211,17 @@ impl<'a> Simulator<'a> {
             let batch = &inputs[sender.index()];
             for (row, key) in evaluate_keys(keys, &fields, batch)?.iter().enumerate() {
                 for receiver in self.list_receivers(exchange, sender, key, active).iter() {
-                    inboxes[receiver.index()].push(batch.slice(row..row + 1));
+                    let mut rows = batch.slice(row..row + 1);
+                    if exchange.kind.get_sender_offset().is_some() {
+                        let offset = i64::from(sender.0) - i64::from(receiver.0);
+                        rows.columns
+                            .extend(Batch::from_rows(1, &[[Value::Integer(offset)]]).columns);
+                    }
+                    inboxes[receiver.index()].push(rows);
                 }
             }
         }
+        let fields = Plan::Exchange(Box::new(exchange.clone())).get_fields();
         inboxes
             .iter()
             .map(|batches| combine_batches(combine, &fields, batches, &self.context))
@@ -244,13 +251,17 @@ impl<'a> Simulator<'a> {
                 assert_eq!(exchange.senders, NodeSet::single(self.get_route_root(*route, active)));
                 active.clone()
             }
-            ExchangeKind::ToHolders { target, receivers, .. } => {
-                let holders = if key.iter().any(Value::is_null) {
+            ExchangeKind::ToHolders { target, receivers, sender_offset, .. } => {
+                let holders = if key.iter().any(Value::is_null) && !exchange.kind.routes_null_key()
+                {
                     NodeSet::new()
                 } else {
                     self.list_holders(target, key)
                 };
-                holders.union(&NodeSet::single(sender)).intersection(receivers)
+                match sender_offset {
+                    Some(_) => holders.difference(&NodeSet::single(sender)).intersection(receivers),
+                    None => holders.union(&NodeSet::single(sender)).intersection(receivers),
+                }
             }
             ExchangeKind::ToOwner { source, .. } => self.select_by_hash(
                 &self.list_holders(source, key).intersection(&exchange.senders),

@@ -1,0 +1,203 @@
+//! Computes a window with bounded frames for each row on its own node, which gets copies of the other
+//! holders' rows in those frames: its *halo*.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{
+    FrameBound, FrameUnit, JoinKind, Plan, SortKey, Window, WindowCall, WindowFunction,
+    build_representation_key, pass_fields,
+};
+use cutwise_expression::{Expr, Field, Function};
+use cutwise_types::calendar::Infinity;
+use cutwise_types::{DataType, Value};
+use itertools::Itertools;
+
+use super::{
+    KeyedRows, OVERLAP_SHARE, compare, create_extremum, create_key_join, is_promising_time,
+    list_columns, select_rows, test_range,
+};
+use crate::alternative::{PlanAlternative, PlanAlternatives};
+use crate::planner::Planner;
+use crate::strategies::window::keep_first_rows;
+
+/// The rows that the calls of a window read, in the direction of ascending times.
+#[derive(Default)]
+struct Reach<'a> {
+    /// The most rows before and after the current row's time.
+    row_counts: [u64; 2],
+    /// The times at the bounds of `RANGE` frames.
+    bounds: Vec<&'a Expr>,
+}
+
+/// Lists the ways to compute `window` without moving the rows of `input`.
+pub fn apply_window_in_place(
+    planner: &Planner,
+    window: &Window,
+    input: &Rc<PlanAlternative>,
+) -> PlanAlternatives {
+    let order_key = window.order_by.first().filter(|key| is_promising_time(planner, &key.expr));
+    let Some((order_key, reach)) = order_key.zip(compute_reach(window)) else { return Vec::new() };
+    let keyed_rows = KeyedRows::list_for_keys(planner, input, &window.partition_by);
+    keyed_rows.iter().filter_map(|rows| apply_window(rows, window, order_key, &reach)).collect()
+}
+
+/// Returns `None` if a call reads unboundedly many rows.
+fn compute_reach(window: &Window) -> Option<Reach<'_>> {
+    use WindowFunction::{Aggregate, FirstValue, Lag, LastValue, Lead, NthValue};
+    let (key, mut reach, mut offsets) = (window.order_by.first()?, Reach::default(), Vec::new());
+    for (_, call) in &window.calls {
+        match call.function {
+            Lag | Lead => {
+                let get_offset = |offset: &Expr| offset.as_literal()?.as_integer();
+                let offset = call.arguments.get(1).map_or(Some(1), get_offset)?;
+                offsets.push(if call.function == Lag { offset.checked_neg()? } else { offset });
+            }
+            FirstValue | LastValue | NthValue | Aggregate(_) => {
+                for bound in [&call.frame.start, &call.frame.end] {
+                    match (bound, call.frame.unit) {
+                        (FrameBound::CurrentRow, _) => {}
+                        (FrameBound::Offset(offset), FrameUnit::Rows) => offsets.push(*offset),
+                        (FrameBound::KeyValue(time), _)
+                            if time.get_type() == key.expr.get_type() =>
+                        {
+                            reach.bounds.push(time)
+                        }
+                        _ => return None,
+                    }
+                }
+            }
+            _ => return None,
+        }
+    }
+    for offset in offsets {
+        let count = &mut reach.row_counts[usize::from((offset > 0) != key.is_descending)];
+        *count = offset.unsigned_abs().max(*count);
+    }
+    Some(reach)
+}
+
+fn apply_window(
+    rows: &KeyedRows,
+    window: &Window,
+    order_key: &SortKey,
+    reach: &Reach<'_>,
+) -> Option<Rc<PlanAlternative>> {
+    let (planner, fields) = (rows.planner, rows.rows.profile.list_fields());
+    let tie_breakers = list_tie_breakers(window, &fields)?;
+    let halo = select_halo(rows, window, order_key, reach)?;
+    let halo = rows.send_rows(&halo, &rows.key, rows)?;
+    let offset_column = halo.profile.columns.last()?.clone();
+    let offset = offset_column.field.to_expr();
+    // As the last column, the offset orders the identical rows of two nodes alike on both.
+    let mut columns = pass_fields(fields);
+    columns.push((offset_column.field.id, Expr::bigint(0)));
+    let own_rows = planner.apply_project(&rows.rows, columns);
+    let mut profile = rows.rows.profile.clone();
+    profile.columns.push(offset_column);
+    let all_rows = planner.unite_parts(vec![own_rows, halo], profile, rows.rows.lineage);
+    let window = Window { tie_breakers, ..window.clone() };
+    let results = planner.apply_operator(Plan::Window(Box::new(window)), &all_rows);
+    let is_own_row = compare(&offset, Function::Equal, &Expr::bigint(0));
+    let mut own_results = planner.derive_alternative(Plan::default().filter(is_own_row), &results);
+    (own_results.profile, own_results.lineage) = (results.profile.clone(), results.lineage);
+    let mut output_fields = results.profile.list_fields();
+    output_fields.retain(|field| Some(field.id) != offset.as_column());
+    Some(planner.select_fields(&Rc::new(own_results), output_fields))
+}
+
+/// Ties are ordered by the values of all columns, and then by their representations. Returns the keys
+/// that put those of `fields` before the value of a further column, or `None` if no expression can.
+fn list_tie_breakers(window: &Window, fields: &[Field]) -> Option<Vec<SortKey>> {
+    let representations = fields.iter().filter_map(|field| {
+        let key = SortKey::ascending(build_representation_key(&field.to_expr())?);
+        Some(match field.data_type {
+            DataType::Numeric(_) => Some(key),
+            // The text `0` is greater than `-0`.
+            DataType::Real | DataType::Double => Some(SortKey { is_descending: true, ..key }),
+            _ => None,
+        })
+    });
+    let representations = representations.collect::<Option<Vec<_>>>()?;
+    let mut keys = window.tie_breakers.clone();
+    if !representations.is_empty() && window.observes_peer_order() {
+        keys.extend(fields.iter().map(|field| SortKey::ascending(field.to_expr())));
+        keys.extend(representations);
+    }
+    Some(keys)
+}
+
+/// Returns `time` with the least or the greatest value for NULL, whichever keeps the order of `key`.
+fn replace_null(time: &Expr, key: &SortKey) -> Option<Expr> {
+    let infinity =
+        if key.nulls_first == key.is_descending { Infinity::Positive } else { Infinity::Negative };
+    let data_type = match time.get_type() {
+        data_type if data_type.is_datetime() => data_type.clone(),
+        DataType::SmallInt | DataType::Integer | DataType::BigInt => DataType::BigInt,
+        _ => return None,
+    };
+    let limit = Expr::literal(Value::Integer(infinity.to_integer(&data_type)), data_type.clone());
+    Some(Expr::call(
+        Function::Coalesce,
+        vec![time.clone().cast_to(data_type.clone()), limit],
+        data_type,
+    ))
+}
+
+/// Selects the rows within the range of another holder of their partition, and the nearest ones on
+/// each side of it.
+fn select_halo(
+    rows: &KeyedRows,
+    window: &Window,
+    order_key: &SortKey,
+    reach: &Reach<'_>,
+) -> Option<Rc<PlanAlternative>> {
+    let (planner, keys) = (rows.planner, &window.partition_by);
+    let time = replace_null(&order_key.expr, order_key)?;
+    let bounds = reach.bounds.iter().map(|bound| replace_null(bound, order_key));
+    let times = bounds.chain([Some(time.clone())]).collect::<Option<Vec<_>>>()?;
+    let calls =
+        [(false, Function::Least), (true, Function::Greatest)].map(|(is_greatest, function)| {
+            create_extremum(
+                is_greatest,
+                match &times[..] {
+                    [time] => time.clone(),
+                    _ => Expr::call(function, times.clone(), time.get_type().clone()),
+                },
+            )
+        });
+    let ranges = rows.send_summaries(keys, calls.into(), rows)?;
+    let [first_time, last_time] =
+        <[Expr; 2]>::try_from(list_columns(&ranges).split_off(keys.len())).ok()?;
+    let create_join = |kind, residual| create_key_join(kind, keys, &ranges, Some(residual));
+    let shared_rows = rows.hold_shared_rows(keys, &ranges)?;
+    // Each side yields the time of the farthest row that the holder reads, which widens its range.
+    let mut wide_ranges = vec![ranges.clone()];
+    for (is_later, row_count) in [false, true].into_iter().zip(reach.row_counts) {
+        if row_count == 0 {
+            continue;
+        }
+        let (comparison, edge) =
+            if is_later { (Function::Greater, &last_time) } else { (Function::Less, &first_time) };
+        let join = create_join(JoinKind::Inner, compare(&time, comparison, edge));
+        let outside_rows = select_rows(planner, &join, &shared_rows, &ranges, 0.5);
+        let range_columns = list_columns(&ranges);
+        let rank_id = planner.allocate_field(DataType::BigInt).id;
+        let ranking = Window {
+            partition_by: range_columns[..keys.len()].iter().chain([edge]).cloned().collect_vec(),
+            order_by: vec![SortKey {
+                is_descending: !is_later,
+                ..SortKey::ascending(time.clone())
+            }],
+            calls: vec![(rank_id, WindowCall::rank_rows(WindowFunction::RowNumber))],
+            ..Window::default()
+        };
+        let nearest_rows =
+            keep_first_rows(planner, &outside_rows, &ranking, 0, row_count.try_into().ok()?);
+        let ids = ranges.profile.list_fields().into_iter().map(|field| field.id);
+        let values = range_columns[..keys.len()].iter().chain([&time, &time]).cloned();
+        wide_ranges.push(planner.apply_project(&nearest_rows, ids.zip(values).collect()));
+    }
+    let wide_ranges = planner.unite_parts(wide_ranges, ranges.profile.clone(), ranges.lineage);
+    let semijoin = create_join(JoinKind::Semi, test_range(&time, &first_time, &last_time));
+    Some(select_rows(planner, &semijoin, &shared_rows, &wide_ranges, OVERLAP_SHARE))
+}
