@@ -73,7 +73,7 @@ impl Scenario {
                 _ => format!("TIMESTAMP '2024-01-01' + INTERVAL '{hour} hours'"),
             };
             let value = ["0", "'-0'", "1", "2.5", "NULL"][self.draw_below(5) as usize];
-            let amount = self.draw_below(if meter.len() % 2 == 0 { 4 } else { 60 });
+            let amount = self.draw_below(if meter.len().is_multiple_of(2) { 4 } else { 60 });
             format!("({meter}, 'm' || {meter}, {time}, {value}::float8, nullif({amount}, 1))")
         });
         let statement = format!("INSERT INTO events VALUES {}", Vec::from_iter(rows).join(", "));
@@ -97,6 +97,8 @@ impl Scenario {
         self.run_sql(0, "DELETE FROM central; INSERT INTO central SELECT * FROM events").await;
         for template in QUERIES {
             let template = template.replace("KEY", ["meter", "name"][self.draw_below(2) as usize]);
+            // Without an order, the result of a window is sorted by a row number.
+            let template = format!("{template} ORDER BY 1");
             let expected = self.run_sql(0, &template.replace("TABLE", "central")).await;
             assert!(!expected.is_empty(), "{template}");
             let mut plan_count = 0;
@@ -156,13 +158,11 @@ async fn results_by_shared_keys_equal_those_of_one_node() {
             scenario.insert_rows(node, meter, 2 * u64::from(node), 3).await;
         }
     }
-    scenario
-        .run_sql(
-            3,
-            "DELETE FROM events WHERE amount = 3 OR meter % 5 = 1 AND cutwise_node < 's009'",
-        )
-        .await;
-    scenario.run_sql(5, "UPDATE events SET at = at + INTERVAL '20 hours', meter = meter + 7919 WHERE amount = 7").await;
+    let changes = "SET cutwise.scope = 'local'; DELETE FROM events WHERE amount = 3 OR meter % 5 = 1;
+        UPDATE events SET at = at + INTERVAL '20 hours', meter = meter + 7919 WHERE amount IN (2, 7)";
+    for node in (0..NODE_COUNT).step_by(2) {
+        scenario.run_sql(node, changes).await;
+    }
     scenario.check_queries().await;
 }
 

@@ -53,7 +53,7 @@ fn merge_groups(
     time: &Expr,
 ) -> Option<Rc<PlanAlternative>> {
     let (planner, bucket) = (rows.planner, &group_by[time_index].1);
-    let (ranges, [_, first_time, last_time]) = rows.send_ranges(time, rows)?;
+    let (ranges, [_, first_time, last_time]) = rows.send_ranges([time, time], rows)?;
     let [first_bucket, last_bucket] =
         [first_time, last_time].map(|time| substitute_time(bucket, &time));
     let create_join = |kind, key: &Expr, bucket: &Expr| {

@@ -5,7 +5,6 @@ use std::rc::Rc;
 
 use cutwise_algebra::{Join, JoinKey, JoinKind, RangeCondition};
 use cutwise_expression::{Expr, Function};
-use itertools::Itertools;
 
 use super::{KeyedRows, OVERLAP_SHARE, compare, find_time, is_promising_time, substitute_time};
 use crate::alternative::{PlanAlternative, PlanAlternatives};
@@ -33,23 +32,25 @@ pub fn deliver_overlapping_rows(
     }
     let limits = list_limits(planner, join, left, right);
     let deliver = |key: &JoinKey| {
-        let limits = limits.iter().filter(|limit| *limit.bound != key.left).collect_vec();
-        let is_band = |time: &&Expr| {
-            let directions = limits.iter().filter(|limit| limit.time == **time);
-            !directions.map(|limit| limit.is_upper_bound).all_equal()
+        let find_limit = |is_upper_bound| {
+            limits
+                .iter()
+                .find(|limit| limit.is_upper_bound == is_upper_bound && *limit.bound != key.left)
         };
-        let time = limits.iter().map(|limit| &limit.time).find(is_band)?;
+        let (lower, upper) = (find_limit(false)?, find_limit(true)?);
         has_large_message(planner, right).then_some(())?;
         let left = KeyedRows::new(planner, left, &key.left)?;
         let right = KeyedRows::new(planner, right, &key.right)?;
-        let (ranges, [range_key, first_time, last_time]) = left.send_ranges(time, &right)?;
-        let conjuncts = limits.iter().filter(|limit| limit.time == *time).map(|limit| {
-            let (function, time) = match limit.is_upper_bound {
-                true => (Function::LessOrEqual, &last_time),
-                false => (Function::GreaterOrEqual, &first_time),
-            };
-            compare(limit.value, function, &substitute_time(limit.bound, time))
-        });
+        let (ranges, [range_key, first_time, last_time]) =
+            left.send_ranges([&lower.time, &upper.time], &right)?;
+        let conjuncts = [
+            compare(
+                lower.value,
+                Function::GreaterOrEqual,
+                &substitute_time(lower.bound, &first_time),
+            ),
+            compare(upper.value, Function::LessOrEqual, &substitute_time(upper.bound, &last_time)),
+        ];
         let keys = vec![JoinKey { left: right.key.clone(), right: range_key, nulls_equal: false }];
         let semijoin = create_join(JoinKind::Semi, keys, Some(Expr::join_conjuncts(conjuncts)));
         let reachable_rows = right.join_shared_rows(&semijoin, &ranges, &left, OVERLAP_SHARE)?;

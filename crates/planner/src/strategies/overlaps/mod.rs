@@ -116,13 +116,14 @@ impl<'a> KeyedRows<'a> {
         Some(self.planner.create_shared_value(&self.planner.select_fields(&summaries, fields)))
     }
 
-    /// Returns, on each node of `receiver`, the key and the least and greatest `time` of the other holders.
+    /// Returns, on each node of `receiver`, the key with each other holder's least `start` and
+    /// greatest `end`.
     fn send_ranges(
         &self,
-        time: &Expr,
+        [start, end]: [&Expr; 2],
         receiver: &Self,
     ) -> Option<(Rc<PlanAlternative>, [Expr; 3])> {
-        let calls = vec![create_extremum(false, time.clone()), create_extremum(true, time.clone())];
+        let calls = vec![create_extremum(false, start.clone()), create_extremum(true, end.clone())];
         let ranges = self.send_summaries(std::slice::from_ref(&self.key), calls, receiver)?;
         let columns = list_columns(&ranges).try_into().ok()?;
         Some((ranges, columns))

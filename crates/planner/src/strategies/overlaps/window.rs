@@ -182,13 +182,14 @@ fn select_halo(
         let outside_rows = select_rows(planner, &join, &shared_rows, &ranges, 0.5);
         let range_columns = list_columns(&ranges);
         let rank_id = planner.allocate_field(DataType::BigInt).id;
+        // A row occurs once for each holder with this edge, so only distinct times count.
         let ranking = Window {
             partition_by: range_columns[..keys.len()].iter().chain([edge]).cloned().collect_vec(),
             order_by: vec![SortKey {
                 is_descending: !is_later,
                 ..SortKey::ascending(time.clone())
             }],
-            calls: vec![(rank_id, WindowCall::rank_rows(WindowFunction::RowNumber))],
+            calls: vec![(rank_id, WindowCall::rank_rows(WindowFunction::DenseRank))],
             ..Window::default()
         };
         let nearest_rows =
