@@ -2,6 +2,7 @@
 //!
 //! This crate performs no I/O. crates/segment/README.md describes the bytes.
 
+mod bit_block;
 mod builder;
 mod code_filter;
 mod codes;

@@ -1,15 +1,15 @@
 //! Lightweight compression of one block of integers.
 //!
-//! Every scheme decodes without a branch per value. The `bitpacking` crate selects its vector
-//! instructions at run time, and its byte layout does not depend on them.
+//! Every scheme decodes without a branch per value.
 
-use bitpacking::{BitPacker, BitPacker8x};
 use cutwise_encoding::find_frame;
-use cutwise_types::simd::{extend_mapped, extend_with_pairs};
+use cutwise_types::simd::{extend_mapped, extend_with_pairs, map_pairs, map_slice, run_vectorized};
 use cutwise_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-const GROUP_LENGTH: usize = BitPacker8x::BLOCK_LEN;
+use crate::BLOCK_ROW_COUNT;
+use crate::bit_block::{BitBlock, BitLayout, GROUP_LENGTH};
+
 /// A run is an `i64` value and a `u16` length.
 const RUN_BYTES: usize = 10;
 /// Plain values decode faster, so packed ones must save a byte each.
@@ -34,40 +34,89 @@ pub(crate) enum Packing {
         step: u64,
         width: u8,
     },
+    /// As `Bits`, with the exceptions of a [`BitLayout`].
+    PatchedBits {
+        base: i64,
+        step: u64,
+        width: u8,
+        is_delta: bool,
+        exception_count: u16,
+        exception_bytes: u8,
+    },
 }
 
-/// Appends the smallest form of `values`, of which there are at most `u16::MAX`, to `output`.
+/// A block whose values are `base + step * offset`, with offsets of 32 bits.
+pub(crate) struct NarrowBlock<'a> {
+    pub base: i64,
+    pub step: u64,
+    is_delta: bool,
+    bits: BitBlock<'a>,
+}
+
+impl<'a> NarrowBlock<'a> {
+    /// Returns `None` for another packing.
+    pub fn new(packing: Packing, bytes: &'a [u8], row_count: usize) -> Result<Option<Self>> {
+        let (base, step, is_delta, layout) = match packing {
+            Packing::Bits { base, step, width, is_delta } => {
+                (base, step, is_delta, BitLayout::from_width(width))
+            }
+            Packing::PatchedBits { base, step, width, is_delta, exception_count, exception_bytes } => {
+                (base, step, is_delta, BitLayout { width, exception_count, exception_bytes })
+            }
+            Packing::Runs | Packing::Plain | Packing::WideBits { .. } => return Ok(None),
+        };
+        Ok(Some(Self { base, step, is_delta, bits: BitBlock::new(layout, bytes, row_count)? }))
+    }
+
+    /// Overwrites `offsets`, which has the block's rows, rounded up to whole groups.
+    pub fn unpack_offsets(&self, offsets: &mut [u32]) {
+        self.bits.unpack_offsets(offsets);
+        if self.is_delta {
+            // This is faster than `decompress_sorted`, whose intrinsics are not inlined.
+            let mut sum = 0u32;
+            for offset in offsets {
+                sum = sum.wrapping_add(*offset);
+                *offset = sum;
+            }
+        }
+    }
+}
+
+/// Appends the smallest form of `values`, of which there are at most [`BLOCK_ROW_COUNT`], to `output`.
 pub(crate) fn pack_integers(values: &[i64], output: &mut Vec<u8>) -> Packing {
     let frame = find_frame(values);
-    let run_count = 1 + values.windows(2).filter(|pair| pair[0] != pair[1]).count();
-    let run_bytes = RUN_BYTES * run_count;
+    let (base, step, get_offset) = (frame.base, frame.step, frame.create_offset_function());
+    let run_bytes = RUN_BYTES * count_runs(values);
     if frame.max_offset <= u32::MAX.into() {
-        let get_offset = frame.create_offset_function();
-        let mut offsets: Vec<u32> = values.iter().map(|&value| get_offset(value) as u32).collect();
-        let last_offset = offsets.last().copied().unwrap_or(0);
-        offsets.resize(values.len().next_multiple_of(GROUP_LENGTH), last_offset);
+        let mut offsets = map_slice(values, move |value| get_offset(value) as u32);
         let is_delta = offsets.is_sorted();
-        if is_delta {
-            (1..offsets.len()).rev().for_each(|index| offsets[index] -= offsets[index - 1]);
+        if is_delta && !offsets.is_empty() {
+            let differences = map_pairs(&offsets[1..], &offsets, |offset, previous| offset - previous);
+            offsets[1..].copy_from_slice(&differences);
         }
-        let max_packed = offsets.iter().copied().max().unwrap_or(0);
-        let width = (u32::BITS - max_packed.leading_zeros()) as u8;
-        if offsets.len() * usize::from(width) / 8 <= run_bytes.min(8 * values.len()) {
-            pack_offsets(&offsets, width, output);
-            return Packing::Bits { base: frame.base, step: frame.step, width, is_delta };
+        offsets.resize(values.len().next_multiple_of(GROUP_LENGTH), 0);
+        let layout @ BitLayout { width, exception_count, exception_bytes } = BitLayout::choose(&offsets);
+        // Runs decode faster than exceptions, and operators use them.
+        let plain_bytes = BitLayout::from_width(width.max(u8::from(exception_count > 0))).count_bytes(values.len());
+        if layout.count_bytes(values.len()).max(plain_bytes) <= run_bytes.min(8 * values.len()) {
+            layout.pack_offsets(&mut offsets, output);
+            return match exception_count {
+                0 => Packing::Bits { base, step, width, is_delta },
+                _ => Packing::PatchedBits { base, step, width, is_delta, exception_count, exception_bytes },
+            };
         }
     }
     let width = (u32::BITS - ((frame.max_offset >> u32::BITS) as u32).leading_zeros()) as u8;
     let wide_bytes = values.len().next_multiple_of(GROUP_LENGTH) * (32 + usize::from(width)) / 8;
     if width > 0 && wide_bytes <= run_bytes.min(MAX_WIDE_BYTES * values.len()) {
-        let get_offset = frame.create_offset_function();
         for group in values.chunks(GROUP_LENGTH) {
             let offsets: [u64; GROUP_LENGTH] =
                 std::array::from_fn(|index| group.get(index).map_or(0, |&value| get_offset(value)));
-            pack_offsets(&offsets.map(|offset| (offset >> u32::BITS) as u32), width, output);
+            let mut high_bits = offsets.map(|offset| (offset >> u32::BITS) as u32);
+            BitLayout::from_width(width).pack_offsets(&mut high_bits, output);
             output.extend(offsets.map(|offset| (offset as u32).to_le_bytes()).as_flattened());
         }
-        return Packing::WideBits { base: frame.base, step: frame.step, width };
+        return Packing::WideBits { base, step, width };
     }
     if run_bytes >= 8 * values.len() {
         output.extend(values.iter().flat_map(|value| value.to_le_bytes()));
@@ -80,14 +129,11 @@ pub(crate) fn pack_integers(values: &[i64], output: &mut Vec<u8>) -> Packing {
     Packing::Runs
 }
 
-fn pack_offsets(offsets: &[u32], width: u8, output: &mut Vec<u8>) {
-    let packer = BitPacker8x::new();
-    let mut buffer = [0; 4 * GROUP_LENGTH];
-
-    for group in offsets.chunks_exact(GROUP_LENGTH) {
-        let length = packer.compress(group, &mut buffer, width);
-        output.extend_from_slice(&buffer[..length]);
-    }
+fn count_runs(values: &[i64]) -> usize {
+    run_vectorized(
+        #[inline(always)]
+        || 1 + values.iter().zip(values.iter().skip(1)).map(|(left, right)| usize::from(left != right)).sum::<usize>(),
+    )
 }
 
 /// Decodes `row_count` integers and applies `convert` to each, in one pass.
@@ -99,53 +145,32 @@ pub(crate) fn unpack_integers<T: Copy>(
     convert: impl Fn(i64) -> T + Copy,
 ) -> Result<Vec<T>> {
     let mut values = Vec::with_capacity(row_count);
-    match packing {
-        Packing::Bits { base, width: 0, .. } => values.resize(row_count, convert(base)),
-        Packing::Bits { base, step, width: width @ 1..=32, is_delta } => {
-            let packer = BitPacker8x::new();
-            let mut offsets = [0; GROUP_LENGTH];
-            for group in bytes.chunks_exact(GROUP_LENGTH * usize::from(width) / 8) {
-                let mut sum: u32 = offsets[GROUP_LENGTH - 1];
-                packer.decompress(group, &mut offsets, width);
-                if is_delta {
-                    // This is faster than `decompress_sorted`, whose intrinsics are not inlined.
-                    for offset in &mut offsets {
-                        sum = sum.wrapping_add(*offset);
-                        *offset = sum;
-                    }
-                }
-                let offsets = &offsets[..GROUP_LENGTH.min(row_count - values.len())];
-                extend_mapped(&mut values, offsets, move |offset| {
-                    convert(base.wrapping_add_unsigned(step.wrapping_mul(offset.into())))
+    match (packing, NarrowBlock::new(packing, bytes, row_count)?) {
+        (Packing::Bits { base, width: 0, .. }, _) => values.resize(row_count, convert(base)),
+        (_, Some(block @ NarrowBlock { base, step, .. })) => {
+            let mut offsets = [0; BLOCK_ROW_COUNT];
+            block.unpack_offsets(&mut offsets[..row_count.next_multiple_of(GROUP_LENGTH)]);
+            extend_mapped(&mut values, &offsets[..row_count], move |offset| {
+                convert(base.wrapping_add_unsigned(step.wrapping_mul(offset.into())))
+            });
+        }
+        (Packing::WideBits { base, step, width }, _) => {
+            let mut high_bits = [0; GROUP_LENGTH];
+            for index in 0..row_count.div_ceil(GROUP_LENGTH) {
+                let (high_block, low_bits) = read_wide_group(bytes, width, index)?;
+                high_block.unpack_offsets(&mut high_bits);
+                let low_bits = &low_bits[..GROUP_LENGTH.min(row_count - values.len())];
+                extend_with_pairs(&mut values, &high_bits, low_bits, move |high, low| {
+                    convert(base.wrapping_add_unsigned(step.wrapping_mul(join_bits(high, low))))
                 });
             }
         }
-        Packing::WideBits { base, step, width: width @ 1..=32 } => {
-            let (packer, high_bytes) = (BitPacker8x::new(), GROUP_LENGTH * usize::from(width) / 8);
-            let mut high_bits = [0; GROUP_LENGTH];
-            for group in bytes.chunks_exact(high_bytes + 4 * GROUP_LENGTH) {
-                packer.decompress(&group[..high_bytes], &mut high_bits, width);
-                let low_bits = &group[high_bytes..].as_chunks().0
-                    [..GROUP_LENGTH.min(row_count - values.len())];
-                extend_with_pairs(
-                    &mut values,
-                    &high_bits[..low_bits.len()],
-                    low_bits,
-                    move |high, low| {
-                        let offset =
-                            u64::from(high) << u32::BITS | u64::from(u32::from_le_bytes(low));
-                        convert(base.wrapping_add_unsigned(step.wrapping_mul(offset)))
-                    },
-                );
-            }
-        }
-        Packing::Bits { .. } | Packing::WideBits { .. } => {}
-        Packing::Runs => {
+        (Packing::Runs, _) => {
             for (value, length) in iterate_runs(bytes) {
                 values.resize((values.len() + length).min(row_count + 1), convert(value));
             }
         }
-        Packing::Plain => {
+        _ => {
             extend_mapped(&mut values, bytes.as_chunks().0, move |word| {
                 convert(i64::from_le_bytes(word))
             });
@@ -167,48 +192,99 @@ pub(crate) fn iterate_runs(bytes: &[u8]) -> impl Iterator<Item = (i64, usize)> {
     })
 }
 
-/// Decodes the integers at the ascending `rows`, and only the groups that have one if it can.
+/// Returns the high and the low bits of a group of [`Packing::WideBits`].
+fn read_wide_group(bytes: &[u8], width: u8, index: usize) -> Result<(BitBlock<'_>, &[[u8; 4]])> {
+    let layout = BitLayout::from_width(width);
+    let high_bytes = layout.count_bytes(GROUP_LENGTH);
+    let group = bytes.chunks_exact(high_bytes + 4 * GROUP_LENGTH).nth(index);
+    let group = group.ok_or_else(|| Error::corrupted(format!("a segment block lacks group {index}")))?;
+    Ok((BitBlock::new(layout, &group[..high_bytes], GROUP_LENGTH)?, group[high_bytes..].as_chunks().0))
+}
+
+#[inline(always)]
+fn join_bits(high: u32, low: [u8; 4]) -> u64 {
+    u64::from(high) << u32::BITS | u64::from(u32::from_le_bytes(low))
+}
+
+/// Decodes the integers at the ascending `rows`, and no others if it can.
 pub(crate) fn unpack_selected_integers(
     packing: Packing,
     bytes: &[u8],
     row_count: usize,
     rows: &[u32],
 ) -> Result<Vec<i64>> {
-    let (base, step, width, low_bytes) = match packing {
-        Packing::Bits { base, width: 0, .. } => return Ok(vec![base; rows.len()]),
-        Packing::Bits { base, step, width: width @ 1..=32, is_delta: false } => {
-            (base, step, width, 0)
+    /// Decoding one offset takes as long as decoding this many together.
+    const SINGLE_OFFSET_COST: usize = 16;
+    let select_rows = |get_value: &dyn Fn(usize) -> i64| Ok(rows.iter().map(|&row| get_value(row as usize)).collect());
+    match (packing, NarrowBlock::new(packing, bytes, row_count)?) {
+        (_, Some(block @ NarrowBlock { base, step, .. })) => {
+            let restore = move |offset: u32| base.wrapping_add_unsigned(step.wrapping_mul(offset.into()));
+            if !block.is_delta && SINGLE_OFFSET_COST * rows.len() <= row_count {
+                return select_rows(&|row| restore(block.bits.get_offset(row)));
+            }
+            let mut offsets = [0; BLOCK_ROW_COUNT];
+            block.unpack_offsets(&mut offsets[..row_count.next_multiple_of(GROUP_LENGTH)]);
+            Ok(map_slice(rows, |row| restore(offsets[row as usize % BLOCK_ROW_COUNT])))
         }
-        Packing::WideBits { base, step, width: width @ 1..=32 } => {
-            (base, step, width, 4 * GROUP_LENGTH)
+        (Packing::WideBits { base, step, width }, _) => {
+            let mut values = Vec::with_capacity(rows.len());
+            let get_group = |row: u32| row as usize / GROUP_LENGTH;
+            for rows in rows.chunk_by(|&left, &right| get_group(left) == get_group(right)) {
+                let (high_bits, low_bits) = read_wide_group(bytes, width, get_group(rows[0]))?;
+                values.extend(rows.iter().map(|&row| row as usize % GROUP_LENGTH).map(|index| {
+                    let offset = join_bits(high_bits.get_offset(index), low_bits[index]);
+                    base.wrapping_add_unsigned(step.wrapping_mul(offset))
+                }));
+            }
+            Ok(values)
         }
-        Packing::Plain if bytes.len() == 8 * row_count => {
-            let words = bytes.as_chunks().0;
-            return Ok(rows.iter().map(|&row| i64::from_le_bytes(words[row as usize])).collect());
+        (Packing::Plain, _) if bytes.len() == 8 * row_count => {
+            select_rows(&|row| i64::from_le_bytes(bytes.as_chunks().0[row]))
         }
-        _ => {
-            let values = unpack_integers(packing, bytes, row_count, |value| value)?;
-            return Ok(rows.iter().map(|&row| values[row as usize]).collect());
-        }
-    };
-    let (packer, packed_bytes) = (BitPacker8x::new(), GROUP_LENGTH * usize::from(width) / 8);
-    let (mut values, mut offsets) = (Vec::with_capacity(rows.len()), [0; GROUP_LENGTH]);
-    let get_group = |row: u32| row as usize / GROUP_LENGTH;
-    for rows in rows.chunk_by(|&left, &right| get_group(left) == get_group(right)) {
-        let group = bytes.chunks_exact(packed_bytes + low_bytes).nth(get_group(rows[0]));
-        let group = group
-            .ok_or_else(|| Error::corrupted(format!("a segment block lacks row {}", rows[0])))?;
-        packer.decompress(&group[..packed_bytes], &mut offsets, width);
-        values.extend(rows.iter().map(|&row| {
-            let index = row as usize % GROUP_LENGTH;
-            let offset = match group[packed_bytes..].as_chunks().0.get(index) {
-                Some(&low) => {
-                    u64::from(offsets[index]) << u32::BITS | u64::from(u32::from_le_bytes(low))
+        (Packing::Runs, _) if iterate_runs(bytes).map(|run| run.1).sum::<usize>() == row_count => {
+            let (mut runs, mut value, mut end) = (iterate_runs(bytes), 0, 0);
+            let find_value = |&row: &u32| {
+                while end <= row as usize && let Some((next_value, length)) = runs.next() {
+                    (value, end) = (next_value, end + length);
                 }
-                None => offsets[index].into(),
+                value
             };
-            base.wrapping_add_unsigned(step.wrapping_mul(offset))
-        }));
+            Ok(rows.iter().map(find_value).collect())
+        }
+        _ => Err(Error::corrupted(format!("a segment block does not have {row_count} values"))),
     }
-    Ok(values)
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_types::mix_bits;
+
+    use super::*;
+
+    #[test]
+    fn every_packing_decodes_all_and_selected_rows() {
+        let mut patched_count = 0;
+        for seed in 0..600u64 {
+            let (width, row_count) = (seed % 60, [BLOCK_ROW_COUNT, 1 + seed as usize * 5][seed as usize / 60 % 2]);
+            let create_value = |row: u64| {
+                let bits = mix_bits(seed << 32 | (row / [1, 1, 1, 1, 300][seed as usize / 120]));
+                let extra_width = if bits.is_multiple_of(3 + seed % 7 * 20) { seed % 13 } else { 0 };
+                ((bits >> 1) >> 63u64.saturating_sub(width + extra_width)) as i64
+            };
+            let mut values = Vec::from_iter((0..row_count as u64).map(create_value));
+            if seed % 11 < 3 {
+                (1..row_count).for_each(|row| values[row] = values[row].wrapping_add(values[row - 1]));
+            }
+            let mut bytes = Vec::new();
+            let packing = pack_integers(&values, &mut bytes);
+            patched_count += usize::from(matches!(packing, Packing::PatchedBits { .. }));
+            assert_eq!(unpack_integers(packing, &bytes, row_count, |value| value).unwrap(), values);
+            for step in [3, 17] {
+                let rows = Vec::from_iter((0..row_count as u32).step_by(step));
+                let selected = unpack_selected_integers(packing, &bytes, row_count, &rows).unwrap();
+                assert!(selected.iter().eq(values.iter().step_by(step)), "seed {seed}");
+            }
+        }
+        assert!(patched_count > 50, "{patched_count} blocks have exceptions");
+    }
 }

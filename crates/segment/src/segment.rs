@@ -24,7 +24,7 @@ pub const SEGMENT_ROW_COUNT: usize = 1 << 20;
 
 pub(crate) const MAGIC: &[u8; 4] = b"CWSG";
 const HEADER_BYTES: usize = MAGIC.len() + 1;
-pub(crate) const FORMAT_VERSION: u8 = 3;
+pub(crate) const FORMAT_VERSION: u8 = 4;
 /// In version 1 the row ids are consecutive, and in version 2 the footer ends with their offsets.
 const DENSE_FORMAT_VERSION: u8 = 1;
 const SPARSE_FORMAT_VERSION: u8 = 2;
