@@ -125,8 +125,10 @@ impl Slicer<'_> {
             Plan::Aggregate(aggregate) if aggregate.is_optional => (0, 0),
             Plan::Aggregate(aggregate) => return self.slice_by_time(aggregate),
             Plan::Join(join) if join.kind != JoinKind::Full => {
-                let row_counts =
-                    [self.count_read_rows(&join.left)?, self.count_read_rows(&join.right)?];
+                let row_counts = [
+                    count_read_rows(&join.left, self.context)?,
+                    count_read_rows(&join.right, self.context)?,
+                ];
                 let index =
                     usize::from(join.kind == JoinKind::Inner && row_counts[1] > row_counts[0]);
                 if may_vary(plan.list_children()[1 - index], Agreement::IdenticalRows) {
@@ -217,18 +219,18 @@ impl Slicer<'_> {
         lists.retain(|parts| !parts.is_empty());
         (lists.len() > 1).then_some(lists)
     }
+}
 
-    /// Returns `None` if `plan` may produce far more rows than it reads.
-    fn count_read_rows(self, plan: &Plan) -> Option<usize> {
-        match plan {
-            Plan::Scan(scan) => {
-                self.context.tables.get(&scan.table).map(|table| table.count_live_rows() as usize)
-            }
-            Plan::Reference { id, .. } => Some(self.context.relations.get(id)?.row_count()),
-            Plan::Values { rows, .. } => Some(rows.len()),
-            Plan::Unnest { .. } | Plan::Recursive(_) => None,
-            _ => plan.list_children().into_iter().map(|child| self.count_read_rows(child)).sum(),
+/// Returns `None` if `plan` may produce far more rows than it reads.
+pub(crate) fn count_read_rows(plan: &Plan, context: &LocalContext) -> Option<usize> {
+    match plan {
+        Plan::Scan(scan) => {
+            context.tables.get(&scan.table).map(|table| table.count_live_rows() as usize)
         }
+        Plan::Reference { id, .. } => Some(context.relations.get(id)?.row_count()),
+        Plan::Values { rows, .. } => Some(rows.len()),
+        Plan::Unnest { .. } | Plan::Recursive(_) => None,
+        _ => plan.list_children().into_iter().map(|child| count_read_rows(child, context)).sum(),
     }
 }
 

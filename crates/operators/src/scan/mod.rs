@@ -75,7 +75,7 @@ impl<'a> ScanPipeline<'a> {
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
         let columns = list_columns(self.outputs.iter().map(|(_, expr)| expr));
-        let filters = translate_filters(filters, &self.outputs);
+        let filters = intersect_filters(translate_filters(filters, &self.outputs))?;
         let conjuncts: Vec<&Expr> = self.conjuncts.iter().collect();
         let scan =
             PartScan { conjuncts: &conjuncts, filters: &filters, columns: &columns, context };
@@ -152,6 +152,29 @@ impl<'a> ScanPipeline<'a> {
         })?;
         Ok(&snapshot.parts)
     }
+}
+
+/// Replaces the filters on a column with one list of keys, if one of them is a short list.
+fn intersect_filters(mut filters: Vec<RuntimeFilter>) -> Result<Vec<RuntimeFilter>> {
+    const MAX_KEY_COUNT: usize = 1 << 12;
+    let has_short_list =
+        |filter: &RuntimeFilter| filter.get_keys().is_some_and(|keys| keys.len() <= MAX_KEY_COUNT);
+    let mut lists = Vec::new();
+    while let Some(index) = filters.iter().position(has_short_list) {
+        let mut list = filters.remove(index);
+        let column = list.column;
+        for other in filters.extract_if(.., |other| other.column == column && !other.is_threshold())
+        {
+            if let Some(keys) = list.get_keys()
+                && let Some(rows) = other.select_rows(keys)?
+            {
+                list = RuntimeFilter::from_keys(column, keys.take(&rows).into());
+            }
+        }
+        lists.push(list);
+    }
+    lists.extend(filters);
+    Ok(lists)
 }
 
 /// Returns the distinct columns that `exprs` read.

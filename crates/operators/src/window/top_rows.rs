@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_algebra::{Plan, SortKey, Window, WindowFunction};
+use cutwise_algebra::{Agreement, JoinKind, Plan, SortKey, Window, WindowFunction, may_vary};
 use cutwise_expression::{Expr, Function, evaluate};
 use cutwise_types::simd::{map_pairs, map_slice};
 use cutwise_types::{Batch, Column, ColumnData, Result, Value, find_set_indexes};
@@ -14,6 +14,7 @@ use cutwise_types::{Batch, Column, ColumnData, Result, Value, find_set_indexes};
 use crate::collector::Collector;
 use crate::keys::{ABSENT, KeyTable};
 use crate::ordered::Source;
+use crate::parallel::count_read_rows;
 use crate::relation::evaluate_all;
 use crate::relation::take_indexes;
 use crate::runtime_filter::{RuntimeFilter, Threshold};
@@ -112,14 +113,15 @@ fn split_into_periods(
     else {
         return None;
     };
-    ScanPipeline::from_plan(plan, context)?;
-    let mut times = Source::find_large(input, key.expr.as_column()?, context)?.summary.sample_times;
+    let scan = find_semijoin_scan(plan, context)?;
+    let source = Source::find_large(Input::Plan(scan), key.expr.as_column()?, context)?;
+    let mut times = source.summary.sample_times;
     let (mut is_within, mut is_beyond) = (Function::LessOrEqual, Function::Greater);
     if key.is_descending {
         times.reverse();
         (is_within, is_beyond) = (Function::GreaterOrEqual, Function::Less);
     }
-    let (mut periods, mut remainder) = (Vec::new(), plan.clone());
+    let (mut periods, mut remainder) = (Vec::new(), scan.clone());
     for divisor in END_DIVISORS {
         let end = Expr::literal(
             Value::Integer(*times.get(times.len().div_ceil(divisor))?),
@@ -131,7 +133,27 @@ fn split_into_periods(
         remainder = remainder.filter(compare(is_beyond));
     }
     periods.push(remainder);
-    Some(periods)
+    Some(periods.into_iter().map(|period| replace_semijoin_scan(plan, period)).collect())
+}
+
+/// Returns the scan pipeline that `plan` is, or that it restricts by semijoins which are cheap to repeat.
+fn find_semijoin_scan<'a>(plan: &'a Plan, context: &LocalContext) -> Option<&'a Plan> {
+    const MAX_REPEATED_ROW_COUNT: usize = 1 << 16;
+    match plan {
+        Plan::Join(join) if join.kind == JoinKind::Semi => {
+            let is_small = count_read_rows(&join.right, context)? <= MAX_REPEATED_ROW_COUNT;
+            find_semijoin_scan(&join.left, context)
+                .filter(|_| is_small && !may_vary(&join.right, Agreement::IdenticalRows))
+        }
+        _ => ScanPipeline::from_plan(plan, context).map(|_| plan),
+    }
+}
+
+/// Replaces the result of [`find_semijoin_scan`] in `plan` with `scan`.
+fn replace_semijoin_scan(plan: &Plan, scan: Plan) -> Plan {
+    let Plan::Join(join) = plan else { return scan };
+    let left = replace_semijoin_scan(&join.left, scan);
+    left.join(join.kind, join.right.clone(), join.keys.clone(), join.residual.clone())
 }
 
 /// No row of the first `group_count` groups qualifies with more than `rank`. Rows in time order soon
