@@ -209,6 +209,13 @@ fn list_used_codes(codes: &[u32]) -> (Vec<i64>, Vec<i64>) {
 /// Returns the distinct `values` in ascending order and each value's index into them, or `None`
 /// if there are more than `max_distinct_count`.
 pub fn rank_integers(values: &[i64], max_distinct_count: usize) -> Option<(Vec<i64>, Vec<i64>)> {
+    let (min, max) = find_min_max(values).unwrap_or_default();
+    if max.abs_diff(min) < values.len() as u64 {
+        let offsets = map_slice(values, move |value| value.wrapping_sub(min) as u32);
+        let (used_offsets, indexes) = list_used_codes(&offsets);
+        let entries = map_slice(&used_offsets, move |offset| min + offset);
+        return (entries.len() <= max_distinct_count).then_some((entries, indexes));
+    }
     let mut first_indexes = hashbrown::HashMap::with_capacity(values.len().min(256));
     let mut indexes = Vec::with_capacity(values.len());
     for &value in values {

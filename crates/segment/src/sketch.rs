@@ -16,11 +16,19 @@ impl DistinctSketch {
     /// Sketches the non-NULL values of `column`.
     pub fn from_column(column: &Column) -> Self {
         let mut registers = vec![0; REGISTER_COUNT];
-        for (row, hash) in hash_column(column).into_iter().enumerate() {
-            if !column.is_null(row) {
-                let register = &mut registers[(hash >> (64 - INDEX_BITS)) as usize];
-                *register = (hash.trailing_zeros() as u8 + 1).max(*register);
+        let mut add_hash = |hash: u64| {
+            let (register, rank) =
+                (&mut registers[(hash >> (64 - INDEX_BITS)) as usize], hash.trailing_zeros() as u8);
+            // A register rarely changes, and an unconditional store would delay the next load.
+            if rank >= *register {
+                *register = rank + 1;
             }
+        };
+        match (hash_column(column), &column.nulls) {
+            (hashes, None) => hashes.into_iter().for_each(add_hash),
+            (hashes, Some(nulls)) => (hashes.into_iter().zip(nulls))
+                .filter(|(_, is_null)| !**is_null)
+                .for_each(|(hash, _)| add_hash(hash)),
         }
         Self { registers }
     }

@@ -188,7 +188,7 @@ async fn sorted_segments_keep_every_answer_through_changes_failover_and_repair()
             change_rows(&cluster, step).await;
         }
     }
-    sleep(Duration::from_secs(10)).await;
+    sleep(Duration::from_secs(30)).await;
     let node = cluster.get_node(HOME).unwrap();
     let table = node.catalog.get_snapshot().get_table("readings").unwrap().id;
     let parts = node.store.get_local_snapshot(HOME, table).unwrap().parts;

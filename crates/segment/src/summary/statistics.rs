@@ -1,5 +1,7 @@
 //! Computes the exact statistics of one column for each group.
 
+use std::borrow::Cow;
+
 use cutwise_types::simd::{fold_slice, map_slice, test_any};
 use cutwise_types::{Column, ColumnData, decompose_float, is_negative_zero};
 
@@ -20,7 +22,7 @@ pub(super) struct Measure<'a> {
     index: usize,
     column: &'a Column,
     /// The values as integers of the same order.
-    ordinals: Option<Vec<i64>>,
+    ordinals: Option<Cow<'a, [i64]>>,
     addends: Option<Addends>,
 }
 
@@ -29,9 +31,8 @@ enum Addends {
     Decimals {
         scale: u16,
     },
-    /// Floats in units of `2^exponent`.
+    /// The ordinals are floats in units of `2^exponent`.
     Narrow {
-        values: Vec<i64>,
         exponent: i32,
     },
     Wide {
@@ -40,11 +41,33 @@ enum Addends {
     },
 }
 
+/// Of the ordinals of a group that are not NULL.
 #[derive(Clone)]
-struct Moments {
+struct Totals {
+    count: i64,
+    min: i64,
+    max: i64,
     sum: i128,
     /// Saturates.
     square_sum: u128,
+}
+
+impl Totals {
+    const EMPTY: Self = Self { count: 0, min: i64::MAX, max: i64::MIN, sum: 0, square_sum: 0 };
+
+    #[inline(always)]
+    fn add_to_range(&mut self, value: i64) {
+        self.count += 1;
+        (self.min, self.max) = (self.min.min(value), self.max.max(value));
+    }
+
+    #[inline(always)]
+    fn add_value(&mut self, value: i64) {
+        let magnitude = u128::from(value.unsigned_abs());
+        self.add_to_range(value);
+        self.sum += i128::from(value);
+        self.square_sum = self.square_sum.saturating_add(magnitude * magnitude);
+    }
 }
 
 impl<'a> Measure<'a> {
@@ -52,18 +75,16 @@ impl<'a> Measure<'a> {
     pub fn new(index: usize, column: &'a Column, is_number: bool) -> Self {
         let (ordinals, addends) = match &column.data {
             ColumnData::Integer(values) => {
-                (Some(values.clone()), is_number.then_some(Addends::Decimals { scale: 0 }))
+                (Some(values.into()), is_number.then_some(Addends::Decimals { scale: 0 }))
             }
             ColumnData::Decimal { scale, mantissas } => {
-                (Some(mantissas.clone()), Some(Addends::Decimals { scale: *scale }))
+                (Some(mantissas.into()), Some(Addends::Decimals { scale: *scale }))
             }
             ColumnData::Float(values)
                 if !test_any(values, |value| value.is_nan() | is_negative_zero(value)) =>
             {
-                (
-                    Some(map_slice(values, |value| flip_negative_bits(value.to_bits() as i64))),
-                    convert_floats(values),
-                )
+                let (ordinals, addends) = convert_floats(values);
+                (Some(ordinals.into()), addends)
             }
             _ => (None, None),
         };
@@ -72,11 +93,26 @@ impl<'a> Measure<'a> {
 
     pub fn compute_statistics(&self, grouping: &Grouping) -> Vec<StatisticColumns> {
         let (nulls, mut statistics) = (self.column.nulls.as_deref(), Vec::new());
-        let counts = nulls.map(|nulls| {
-            grouping.fold_values(nulls, None, 0, |count, is_null| *count += i64::from(!is_null))
-        });
-        let is_empty = counts.as_ref().map(|counts| map_slice(counts, |count| count == 0));
-        if let Some(counts) = counts {
+        let totals = match (&self.ordinals, &self.addends, nulls) {
+            (Some(ordinals), Some(Addends::Decimals { .. } | Addends::Narrow { .. }), _) => {
+                grouping.fold_values(ordinals, nulls, Totals::EMPTY, Totals::add_value)
+            }
+            (Some(ordinals), ..) => {
+                grouping.fold_values(ordinals, nulls, Totals::EMPTY, Totals::add_to_range)
+            }
+            (None, _, Some(flags)) => {
+                grouping.fold_values(flags, nulls, Totals::EMPTY, |totals, _| totals.count += 1)
+            }
+            (None, _, None) => return statistics,
+        };
+        let list_totals = |get_total: fn(&Totals) -> i64| {
+            Vec::from_iter(
+                totals.iter().map(|totals| if totals.count > 0 { get_total(totals) } else { 0 }),
+            )
+        };
+        let counts = list_totals(|totals| totals.count);
+        let is_empty = nulls.map(|_| map_slice(&counts, |count| count == 0));
+        if nulls.is_some() {
             statistics.push((
                 Statistic::ValueCount(self.index),
                 vec![(ColumnData::Integer(counts).into(), None)],
@@ -86,45 +122,25 @@ impl<'a> Measure<'a> {
             let add_nulls = |(data, exponent)| (Column::new(data, is_empty.clone()), exponent);
             statistics.push((statistic, columns.into_iter().map(add_nulls).collect()));
         };
-        let Some(ordinals) = &self.ordinals else { return statistics };
-        let ranges = grouping.fold_values(ordinals, nulls, [i64::MAX, i64::MIN], |range, value| {
-            *range = [range[0].min(value), range[1].max(value)];
-        });
-        for (side, statistic) in
-            [Statistic::Min(self.index), Statistic::Max(self.index)].into_iter().enumerate()
-        {
-            let extremes =
-                ranges.iter().map(|range| if range[0] <= range[1] { range[side] } else { 0 });
-            add_statistic(statistic, vec![(self.restore_values(extremes.collect()), None)]);
+        if self.ordinals.is_some() {
+            let [minima, maxima] =
+                [list_totals(|totals| totals.min), list_totals(|totals| totals.max)];
+            add_statistic(Statistic::Min(self.index), vec![(self.restore_values(minima), None)]);
+            add_statistic(Statistic::Max(self.index), vec![(self.restore_values(maxima), None)]);
         }
-        let statistics_of_sums = [Statistic::Sum(self.index), Statistic::SquareSum(self.index)];
-        let compute_moments = |values| {
-            let moments = grouping.fold_values(
-                values,
-                nulls,
-                Moments { sum: 0, square_sum: 0 },
-                |moments, value: i64| {
-                    let magnitude = u128::from(value.unsigned_abs());
-                    moments.sum += i128::from(value);
-                    moments.square_sum = moments.square_sum.saturating_add(magnitude * magnitude);
-                },
-            );
-            let squares = moments.iter().map(|moments| i128::try_from(moments.square_sum).ok());
-            [Some(Vec::from_iter(moments.iter().map(|moments| moments.sum))), squares.collect()]
-        };
-        let sums = match &self.addends {
-            Some(Addends::Decimals { .. }) => compute_moments(ordinals),
-            Some(Addends::Narrow { values, .. }) => compute_moments(values),
-            Some(Addends::Wide { values, .. }) => {
+        let Some(addends) = &self.addends else { return statistics };
+        let sums = match addends {
+            Addends::Wide { values, .. } => {
                 [Some(grouping.fold_values(values, nulls, 0, |sum, value| *sum += value)), None]
             }
-            None => [None, None],
+            _ => [
+                Some(totals.iter().map(|totals| totals.sum).collect()),
+                totals.iter().map(|totals| i128::try_from(totals.square_sum).ok()).collect(),
+            ],
         };
+        let statistics_of_sums = [Statistic::Sum(self.index), Statistic::SquareSum(self.index)];
         for ((sums, statistic), power) in sums.into_iter().zip(statistics_of_sums).zip(1..) {
-            if let Some(columns) = sums
-                .zip(self.addends.as_ref())
-                .and_then(|(sums, addends)| addends.store_sums(sums, power))
-            {
+            if let Some(columns) = sums.and_then(|sums| addends.store_sums(sums, power)) {
                 add_statistic(statistic, columns);
             }
         }
@@ -132,9 +148,15 @@ impl<'a> Measure<'a> {
     }
 
     fn restore_values(&self, ordinals: Vec<i64>) -> ColumnData {
-        match self.column.data {
-            ColumnData::Decimal { scale, .. } => ColumnData::Decimal { scale, mantissas: ordinals },
-            ColumnData::Float(_) => ColumnData::Float(map_slice(&ordinals, |ordinal| {
+        match (&self.column.data, &self.addends) {
+            (&ColumnData::Decimal { scale, .. }, _) => {
+                ColumnData::Decimal { scale, mantissas: ordinals }
+            }
+            (_, &Some(Addends::Narrow { exponent })) => {
+                let unit = compute_power_of_two(exponent);
+                ColumnData::Float(map_slice(&ordinals, move |ordinal| ordinal as f64 * unit))
+            }
+            (ColumnData::Float(_), _) => ColumnData::Float(map_slice(&ordinals, |ordinal| {
                 f64::from_bits(flip_negative_bits(ordinal) as u64)
             })),
             _ => ColumnData::Integer(ordinals),
@@ -157,9 +179,7 @@ impl Addends {
                 let scale = scale.checked_mul(power).filter(|&scale| scale <= 1000)?;
                 return Some(vec![(ColumnData::Decimal { scale, mantissas }, None)]);
             }
-            Self::Narrow { exponent, .. } | Self::Wide { exponent, .. } => {
-                exponent * i32::from(power)
-            }
+            Self::Narrow { exponent } | Self::Wide { exponent, .. } => exponent * i32::from(power),
         };
         let mut limbs = Vec::new();
         loop {
@@ -183,8 +203,13 @@ fn flip_negative_bits(bits: i64) -> i64 {
     bits ^ ((bits >> 63) as u64 >> 1) as i64
 }
 
-/// Returns `None` if the magnitudes of `values` differ too much, or one is extreme or infinite.
-fn convert_floats(values: &[f64]) -> Option<Addends> {
+fn compute_power_of_two(exponent: i32) -> f64 {
+    f64::from_bits(((1023 + exponent) as u64) << 52)
+}
+
+/// Returns the ordinals, and no addends if the magnitudes of `values` differ too much, or one is extreme
+/// or infinite.
+fn convert_floats(values: &[f64]) -> (Vec<i64>, Option<Addends>) {
     let widen_range = |(low, high): (i32, i32), value: f64| {
         let (mantissa, exponent) = decompose_float(value);
         let (lowest_bit, end_bit) = (exponent + mantissa.trailing_zeros() as i32, exponent + 53);
@@ -192,20 +217,19 @@ fn convert_floats(values: &[f64]) -> Option<Addends> {
     };
     let (low, high) = fold_slice(values, (i32::MAX, i32::MIN), widen_range);
     let (exponent, high) = if low <= high { (low, high) } else { (0, 0) };
+    let order_by_bits = || map_slice(values, |value| flip_negative_bits(value.to_bits() as i64));
     if exponent.abs().max(high.abs()) > MAX_EXPONENT_MAGNITUDE
         || high - exponent > MAX_FIXED_POINT_BITS
     {
-        return None;
+        return (order_by_bits(), None);
     }
-    let factor = f64::from_bits(((1023 - exponent) as u64) << 52);
-    Some(match high - exponent {
-        ..=63 => Addends::Narrow {
-            values: map_slice(values, move |value| (value * factor) as i64),
-            exponent,
-        },
-        _ => Addends::Wide {
-            values: map_slice(values, move |value| (value * factor) as i128),
-            exponent,
-        },
-    })
+    let factor = compute_power_of_two(-exponent);
+    if high - exponent <= 63 {
+        return (
+            map_slice(values, move |value| (value * factor) as i64),
+            Some(Addends::Narrow { exponent }),
+        );
+    }
+    let addends = map_slice(values, move |value| (value * factor) as i128);
+    (order_by_bits(), Some(Addends::Wide { values: addends, exponent }))
 }

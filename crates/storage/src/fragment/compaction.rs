@@ -22,7 +22,7 @@ const FLUSH_BYTES: usize = 256 << 10;
 /// Each merge has at least this many inputs, which bounds how often a row is rewritten.
 const MIN_MERGED_PART_COUNT: usize = 4;
 /// Two inputs suffice for a segment of this size, which is never merged again.
-const MIN_FINAL_ROW_COUNT: usize = SEGMENT_ROW_COUNT / 4 * 3;
+pub(crate) const MIN_FINAL_ROW_COUNT: usize = SEGMENT_ROW_COUNT / 4 * 3;
 /// A part this small joins a merge whatever the size of the other inputs.
 const SMALL_PART_ROW_COUNT: u64 = 256;
 /// The most absent row ids between two parts that a merge fills with deleted rows.

@@ -10,9 +10,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::LocalCopy;
 use crate::context::Context;
+use crate::fragment::compaction::MIN_FINAL_ROW_COUNT;
 
-/// A segment that is merged within this time is not summarized, so a fast load pays once for each row.
+/// A segment that is rewritten within this time is not summarized.
 const MIN_SEGMENT_AGE: Duration = Duration::from_secs(1);
+/// The same for a segment that is small enough to be merged again. So a fast load pays once for each row,
+/// while a query scans at most about a million rows more.
+const MIN_SMALL_SEGMENT_AGE: Duration = Duration::from_secs(20);
 /// The delay after a failure, and the longest time until a change of the catalog is noticed.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -25,10 +29,10 @@ pub(crate) async fn run_summarizer(context: Arc<Context>, copy: Arc<LocalCopy>) 
         sleep(MIN_SEGMENT_AGE / 4).await;
         let earlier_times = std::mem::take(&mut due_times);
         for (schema, segment) in list_unsummarized_segments(&context, &copy) {
-            let mut due_time = earlier_times
-                .get(&segment.id())
-                .copied()
-                .unwrap_or(Instant::now() + MIN_SEGMENT_AGE);
+            let is_final = segment.row_count() >= MIN_FINAL_ROW_COUNT;
+            let min_age = if is_final { MIN_SEGMENT_AGE } else { MIN_SMALL_SEGMENT_AGE };
+            let mut due_time =
+                earlier_times.get(&segment.id()).copied().unwrap_or(Instant::now() + min_age);
             if due_time <= Instant::now() {
                 let _guard = context.merge_lock.lock().await;
                 copy.segments.build_summary(&segment, schema).await;
