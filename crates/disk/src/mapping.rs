@@ -25,6 +25,8 @@ thread_local! {
     static ACTIVE_MAPPING: Cell<Option<(usize, usize)>> = const { Cell::new(None) };
     /// The start addresses of the windows that this thread has requested last, by a hash of those.
     static REQUESTED_WINDOWS: [Cell<usize>; 64] = const { [const { Cell::new(0) }; 64] };
+    /// The end addresses of this thread's latest long reads, the most recent first.
+    static READ_ENDS: Cell<[usize; 8]> = const { Cell::new([0; 8]) };
 }
 
 /// The kernel's own read-ahead may be larger than a column of a segment, and would then read the other
@@ -32,6 +34,8 @@ thread_local! {
 const WINDOW_BYTES: usize = 512 << 10;
 /// A smaller read is probably a lookup in an index, which needs only its own page.
 const MIN_SEQUENTIAL_BYTES: usize = 1024;
+/// A block of 4,096 values has at most about this size.
+const MAX_PREFETCHED_BYTES: usize = 33 << 10;
 
 static PREVIOUS_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
 
@@ -50,6 +54,23 @@ impl MappedFile {
             let _ = mapping.advise(Advice::Random);
         }
         Ok(Self { mapping, path: path.to_owned() })
+    }
+
+    /// If `range` continues a recent read, starts loading as many further bytes into the processor's cache.
+    /// The processor itself stops at each page, so a scan would wait for memory instead of decoding.
+    fn prefetch_successor(&self, range: &Range<usize>) {
+        let (base, mut ends) = (self.mapping.as_ptr(), READ_ENDS.get());
+        let index = ends.iter().position(|&end| end == base.addr() + range.start);
+        let older_ends = &mut ends[..=index.unwrap_or(7)];
+        older_ends.rotate_right(1);
+        older_ends[0] = base.addr() + range.end;
+        READ_ENDS.set(ends);
+        #[cfg(target_arch = "x86_64")]
+        for offset in (range.end..range.end + index.map_or(0, |_| range.len())).step_by(64) {
+            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+            // SAFETY: a prefetch never faults, whatever its address.
+            unsafe { _mm_prefetch::<_MM_HINT_T1>(base.wrapping_add(offset).cast()) };
+        }
     }
 
     /// Starts reading the windows of `range` from the disk, unless this thread has just done that.
@@ -100,6 +121,9 @@ impl FileReader for MappedFile {
             content.set_len(range.len());
         });
         compiler_fence(Ordering::SeqCst);
+        if (MIN_SEQUENTIAL_BYTES..=MAX_PREFETCHED_BYTES).contains(&range.len()) {
+            self.prefetch_successor(&range);
+        }
         match ACTIVE_MAPPING.take() {
             Some(_) => Ok(content.into()),
             None => Err(create_error("the file is truncated, or a sector is unreadable")),

@@ -39,15 +39,24 @@ impl BitLayout {
 
     /// Returns the smallest layout of `offsets`, which are whole groups.
     pub fn choose(offsets: &[u32]) -> Self {
-        let max_width = (u32::BITS - fold_slice(offsets, 0, |bits, offset| bits | offset).leading_zeros()) as u8;
+        let max_width = (u32::BITS
+            - fold_slice(offsets, 0, |bits, offset| bits | offset).leading_zeros())
+            as u8;
         let mut best = Self::from_width(max_width);
-        let mut max_bytes = best.count_bytes(offsets.len()).saturating_sub(offsets.len() / ROWS_PER_SAVED_BIT / 8);
+        let mut max_bytes =
+            best.count_bytes(offsets.len()).saturating_sub(offsets.len() / ROWS_PER_SAVED_BIT / 8);
         for width in (0..max_width).rev() {
-            let count = fold_slice(offsets, 0, move |count, offset| count + u32::from(offset >> width != 0));
+            let count = fold_slice(offsets, 0, move |count, offset| {
+                count + u32::from(offset >> width != 0)
+            });
             if count as usize * MIN_ROWS_PER_EXCEPTION > offsets.len() {
                 break;
             }
-            let layout = Self { width, exception_count: count as u16, exception_bytes: max_width.div_ceil(8) };
+            let layout = Self {
+                width,
+                exception_count: count as u16,
+                exception_bytes: max_width.div_ceil(8),
+            };
             if layout.count_bytes(offsets.len()) < max_bytes {
                 (best, max_bytes) = (layout, layout.count_bytes(offsets.len()));
             }
@@ -60,7 +69,7 @@ impl BitLayout {
         self.count_group_bytes(row_count) + usize::from(self.exception_count) * exception_bytes
     }
 
-    fn count_group_bytes(self, row_count: usize) -> usize {
+    pub fn count_group_bytes(self, row_count: usize) -> usize {
         row_count.next_multiple_of(GROUP_LENGTH) / 8 * usize::from(self.width)
     }
 
@@ -68,9 +77,12 @@ impl BitLayout {
     pub fn pack_offsets(self, offsets: &mut [u32], output: &mut Vec<u8>) {
         let (mut exception_rows, mut exception_offsets) = (Vec::new(), Vec::<u8>::new());
         if self.exception_count > 0 {
-            for (row, offset) in (0u32..).zip(&mut *offsets).filter(|entry| *entry.1 >> self.width != 0) {
+            for (row, offset) in
+                (0u32..).zip(&mut *offsets).filter(|entry| *entry.1 >> self.width != 0)
+            {
                 exception_rows.extend((row as u16).to_le_bytes());
-                exception_offsets.extend(&std::mem::take(offset).to_le_bytes()[..self.exception_bytes.into()]);
+                exception_offsets
+                    .extend(&std::mem::take(offset).to_le_bytes()[..self.exception_bytes.into()]);
             }
         }
         let (packer, mut buffer) = (BitPacker8x::new(), [0; 4 * GROUP_LENGTH]);
@@ -86,24 +98,30 @@ impl BitLayout {
 impl<'a> BitBlock<'a> {
     pub fn new(layout: BitLayout, bytes: &'a [u8], row_count: usize) -> Result<Self> {
         let expected_bytes = layout.count_bytes(row_count);
-        if bytes.len() != expected_bytes || layout.width > 32 || !(1..=4).contains(&layout.exception_bytes) {
-            let message = format!("a segment block has {} bytes, expected {expected_bytes}", bytes.len());
+        if bytes.len() != expected_bytes
+            || layout.width > 32
+            || !(1..=4).contains(&layout.exception_bytes)
+        {
+            let message =
+                format!("a segment block has {} bytes, expected {expected_bytes}", bytes.len());
             return Err(Error::corrupted(message));
         }
         let (groups, exceptions) = bytes.split_at(layout.count_group_bytes(row_count));
-        let (rows, exception_offsets) = exceptions.split_at(ROW_INDEX_BYTES * usize::from(layout.exception_count));
+        let (rows, exception_offsets) =
+            exceptions.split_at(ROW_INDEX_BYTES * usize::from(layout.exception_count));
         Ok(Self { layout, groups, exception_rows: rows.as_chunks().0, exception_offsets })
     }
 
-    /// Overwrites `offsets`, which has the block's rows, rounded up to whole groups.
-    pub fn unpack_offsets(&self, offsets: &mut [u32]) {
+    /// Overwrites `offsets` with whole groups, from `first_group` on.
+    pub fn unpack_groups(&self, first_group: usize, offsets: &mut [u32]) {
         let (packer, width) = (BitPacker8x::new(), self.layout.width);
         let group_bytes = self.layout.count_group_bytes(GROUP_LENGTH);
-        for (index, group) in offsets.chunks_exact_mut(GROUP_LENGTH).enumerate() {
+        for (index, group) in (first_group..).zip(offsets.chunks_exact_mut(GROUP_LENGTH)) {
             packer.decompress(&self.groups[index * group_bytes..], group, width);
         }
         for (index, &row) in self.exception_rows.iter().enumerate() {
-            if let Some(offset) = offsets.get_mut(usize::from(u16::from_le_bytes(row))) {
+            let row = usize::from(u16::from_le_bytes(row)).wrapping_sub(first_group * GROUP_LENGTH);
+            if let Some(offset) = offsets.get_mut(row) {
                 *offset = self.get_exception(index);
             }
         }
@@ -115,14 +133,17 @@ impl<'a> BitBlock<'a> {
         let (words, width) = (self.groups.as_chunks::<4>().0, usize::from(self.layout.width));
         let bit_index = row / LANE_COUNT * width;
         let read_word = |index: usize| {
-            words.get(index * LANE_COUNT + row % LANE_COUNT).map_or(0, |&word| u64::from(u32::from_le_bytes(word)))
+            words
+                .get(index * LANE_COUNT + row % LANE_COUNT)
+                .map_or(0, |&word| u64::from(u32::from_le_bytes(word)))
         };
         let bits = read_word(bit_index / 32) | read_word(bit_index / 32 + 1) << 32;
         let offset = (bits >> (bit_index % 32) & ((1 << width) - 1)) as u32;
         if offset != 0 {
             return offset;
         }
-        let search = self.exception_rows.binary_search_by_key(&row, |&row| u16::from_le_bytes(row).into());
+        let search =
+            self.exception_rows.binary_search_by_key(&row, |&row| u16::from_le_bytes(row).into());
         search.map_or(0, |index| self.get_exception(index))
     }
 

@@ -8,12 +8,13 @@ use cutwise_types::simd::{extend_with_pairs, gather_clamped, map_slice};
 use cutwise_types::{Column, ColumnData, Error, Result, find_set_indexes};
 use roaring::RoaringBitmap;
 
-use crate::Segment;
+use crate::bit_block::GROUP_LENGTH;
 use crate::column_reader::{create_format_error, find_dense_range, read_packed_block};
 use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
-use crate::packing::unpack_integers;
+use crate::packing::{NarrowBlock, unpack_integers};
 use crate::scan_dictionary::DictionaryId;
 use crate::stored_dictionary::StoredDictionary;
+use crate::{BLOCK_ROW_COUNT, Segment};
 
 /// A larger dictionary is slow to decode, and its values hardly repeat.
 const MAX_ENTRY_COUNT: usize = 1 << 17;
@@ -139,6 +140,23 @@ impl CodedColumn<'_> {
         let (block, first_integer) =
             (read_packed_block(self.segment, self.layout, block_index)?, self.get_first_integer());
         let mut flags = match filter.selected_codes[..] {
+            [code]
+                if filter.is_selective()
+                    && block.nulls.is_none()
+                    && let Some(narrow) =
+                        NarrowBlock::new(block.packing, &block.bytes, block.row_count)? =>
+            {
+                let (mut offsets, mut rows) = ([0; BLOCK_ROW_COUNT], Vec::new());
+                narrow
+                    .unpack_offsets(&mut offsets[..block.row_count.next_multiple_of(GROUP_LENGTH)]);
+                narrow.find_equal_rows(
+                    &offsets[..block.row_count],
+                    first_integer.wrapping_add(code.into()),
+                    0,
+                    &mut rows,
+                );
+                return Ok(rows);
+            }
             [first, .., last] | [first @ last]
                 if (last - first) as usize + 1 == filter.selected_codes.len() =>
             {

@@ -3,15 +3,15 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bitpacking::{BitPacker, BitPacker8x};
 use cutwise_encoding::IntegerMapping;
 use cutwise_types::simd::run_vectorized;
 use cutwise_types::{Column, ColumnData, Result};
 
 use crate::Segment;
+use crate::bit_block::GROUP_LENGTH;
 use crate::column_reader::create_format_error;
 use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
-use crate::packing::{Packing, iterate_runs, unpack_integers};
+use crate::packing::{NarrowBlock, Packing, iterate_runs, unpack_integers};
 use crate::stored_dictionary::StoredDictionary;
 
 pub struct CodeReader<'a> {
@@ -91,20 +91,14 @@ impl<'a> CodeReader<'a> {
         max_code: u32,
         codes: &mut Vec<u32>,
     ) -> Result<()> {
-        const GROUP_LENGTH: usize = BitPacker8x::BLOCK_LEN;
         let block = &self.layout.blocks[block_index];
         let (row_count, (bitmap, bytes)) =
             (block.zone.row_count as usize, block.read_with_bitmap(self.segment)?);
-        match block.packing.ok_or_else(create_format_error)? {
-            Packing::Bits { base, step, width: width @ 1..=32, is_delta: false }
-                if bytes.len() == row_count.next_multiple_of(GROUP_LENGTH) / 8 * width as usize =>
-            {
+        let packing = block.packing.ok_or_else(create_format_error)?;
+        match NarrowBlock::new(packing, &bytes, row_count)? {
+            Some(block @ NarrowBlock { base, step, .. }) => {
                 codes.resize(row_count.next_multiple_of(GROUP_LENGTH), 0);
-                let (packer, groups) =
-                    (BitPacker8x::new(), bytes.chunks_exact(GROUP_LENGTH / 8 * width as usize));
-                for (group, offsets) in groups.zip(codes.chunks_exact_mut(GROUP_LENGTH)) {
-                    packer.decompress(group, offsets, width);
-                }
+                block.unpack_offsets(codes);
                 codes.truncate(row_count);
                 let (base, step, codes) =
                     (base.wrapping_sub(origin) as u32, step as u32, codes.as_mut_slice());
@@ -117,7 +111,7 @@ impl<'a> CodeReader<'a> {
                     },
                 );
             }
-            packing => {
+            None => {
                 let get_code = move |value: i64| (value.wrapping_sub(origin) as u32).min(max_code);
                 *codes = unpack_integers(packing, &bytes, row_count, get_code)?;
             }

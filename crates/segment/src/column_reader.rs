@@ -11,8 +11,9 @@ use cutwise_types::{Column, ColumnData, Error, Result, Value};
 use crate::layout::{BlockLayout, ColumnFormat, ColumnLayout, Dictionary};
 use crate::packing::{Packing, unpack_integers, unpack_selected_integers};
 use crate::scan_dictionary::{DictionaryId, MIN_COMMON_ENTRY_COUNT};
+use crate::sparse_reader::SparseReader;
 use crate::stored_dictionary::StoredDictionary;
-use crate::{ScanDictionary, Segment};
+use crate::{BLOCK_ROW_COUNT, ScanDictionary, Segment};
 
 /// All text blocks that one reader returns share one dictionary.
 pub struct ColumnReader<'a> {
@@ -127,19 +128,58 @@ impl<'a> ColumnReader<'a> {
         }
     }
 
+    /// Decodes the ascending `rows` of the segment, and as little else as it can.
+    pub(crate) fn take_rows(&self, rows: &[u32]) -> Result<Column> {
+        let get_block = |row: u32| row as usize / BLOCK_ROW_COUNT;
+        let blocks = rows.chunk_by(|&left, &right| get_block(left) == get_block(right));
+        let blocks = blocks
+            .map(|rows| (get_block(rows[0]), map_slice(rows, |row| row % BLOCK_ROW_COUNT as u32)));
+        if !self.is_packed() {
+            let columns = blocks.map(|(index, offsets)| self.read_rows(index, Some(&offsets)));
+            return Ok(Column::concatenate(&columns.collect::<Result<Vec<_>>>()?));
+        }
+        let mut reader = SparseReader::new(self.segment, self.layout);
+        let (mut words, mut nulls) =
+            (Vec::with_capacity(8 * rows.len()), Vec::with_capacity(rows.len()));
+        for (index, offsets) in blocks {
+            let block = reader
+                .read_block(index, offsets[0] as usize..offsets[offsets.len() - 1] as usize + 1)?;
+            let integers =
+                unpack_selected_integers(block.packing, block.bytes, block.row_count, &offsets)?;
+            words.extend(integers.into_iter().flat_map(i64::to_le_bytes));
+            let get_byte = |offset: u32| block.null_bitmap.get(offset as usize / 8).unwrap_or(&0);
+            nulls.extend(offsets.iter().map(|&offset| get_byte(offset) >> (offset % 8) & 1 == 1));
+        }
+        let block = PackedBlock {
+            packing: Packing::Plain,
+            bytes: words.into(),
+            row_count: rows.len(),
+            nulls: None,
+        };
+        Ok(Column::new(self.unpack_values(&block, None)?, Some(nulls)))
+    }
+
     /// Returns false if the column has a dictionary that lacks `value`.
     pub fn may_contain(&self, value: &Value) -> bool {
-        match (&self.layout.format, &self.dictionary, value) {
+        self.find_stored_integer(value) != Some(None)
+    }
+
+    /// Returns the integer that a block has for `value`, if the dictionary has that. Returns `None`
+    /// unless the column and `value` are both integers or both texts of a dictionary.
+    pub(crate) fn find_stored_integer(&self, value: &Value) -> Option<Option<i64>> {
+        let search = match (&self.layout.format, &self.dictionary, value) {
+            (ColumnFormat::Direct(IntegerMapping::Integer), _, &Value::Integer(value)) => {
+                return Some(Some(value));
+            }
             (
                 ColumnFormat::IntegerDictionary(IntegerMapping::Integer, _),
                 Some(Dictionary::Integers(entries)),
                 Value::Integer(value),
-            ) => entries.binary_search(value).is_ok(),
-            (_, Some(Dictionary::Texts(texts)), Value::Text(text)) => {
-                texts.binary_search(text).is_ok()
-            }
-            _ => true,
-        }
+            ) => entries.binary_search(value),
+            (_, Some(Dictionary::Texts(texts)), Value::Text(text)) => texts.binary_search(text),
+            _ => return None,
+        };
+        Some(search.ok().map(|index| index as i64))
     }
 
     fn unpack_values(&self, block: &PackedBlock, offsets: Option<&[u32]>) -> Result<ColumnData> {
@@ -234,11 +274,14 @@ pub(crate) fn read_packed_block(
 }
 
 impl BlockLayout {
+    pub(crate) fn count_bitmap_bytes(&self) -> usize {
+        if self.zone.null_count == 0 { 0 } else { self.zone.row_count.div_ceil(8) as usize }
+    }
+
     /// Returns the bitmap of the NULLs, which is empty if there are none, and the packed integers.
     pub(crate) fn read_with_bitmap(&self, segment: &Segment) -> Result<(Bytes, Bytes)> {
         let mut bytes = self.extent.read(segment)?;
-        let length =
-            if self.zone.null_count == 0 { 0 } else { self.zone.row_count.div_ceil(8) as usize };
+        let length = self.count_bitmap_bytes();
         if length > bytes.len() {
             return Err(create_format_error());
         }

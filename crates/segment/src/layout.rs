@@ -104,6 +104,10 @@ impl Extent {
         Self { range: start..output.len(), checksum }
     }
 
+    pub fn get_range(&self) -> Range<usize> {
+        self.range.clone()
+    }
+
     /// Returns the bytes of the extent. Every call verifies their checksum, because the kernel may
     /// have read the pages of a mapped file again.
     pub fn read(&self, segment: &Segment) -> Result<Bytes> {

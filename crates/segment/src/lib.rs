@@ -24,6 +24,7 @@ mod segment;
 mod shared_dictionary;
 mod sketch;
 mod snapshot;
+mod sparse_reader;
 mod stored_dictionary;
 mod summary;
 mod time_order;

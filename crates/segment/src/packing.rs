@@ -2,6 +2,8 @@
 //!
 //! Every scheme decodes without a branch per value.
 
+use std::ops::Range;
+
 use cutwise_encoding::find_frame;
 use cutwise_types::simd::{extend_mapped, extend_with_pairs, map_pairs, map_slice, run_vectorized};
 use cutwise_types::{Error, Result};
@@ -53,24 +55,98 @@ pub(crate) struct NarrowBlock<'a> {
     bits: BitBlock<'a>,
 }
 
+impl Packing {
+    /// Returns the base, the step, whether it has differences, and the layout, for offsets of 32 bits.
+    fn get_narrow_fields(self) -> Option<(i64, u64, bool, BitLayout)> {
+        match self {
+            Self::Bits { base, step, width, is_delta } => {
+                Some((base, step, is_delta, BitLayout::from_width(width)))
+            }
+            Self::PatchedBits { base, step, width, is_delta, exception_count, exception_bytes } => {
+                Some((base, step, is_delta, BitLayout { width, exception_count, exception_bytes }))
+            }
+            Self::Runs | Self::Plain | Self::WideBits { .. } => None,
+        }
+    }
+
+    /// Returns the bytes of the groups that have `rows` and those of the exceptions, or `None` if
+    /// decoding needs all bytes.
+    pub fn find_byte_ranges(
+        self,
+        row_count: usize,
+        rows: Range<usize>,
+    ) -> Option<[Range<usize>; 2]> {
+        let (layout, extra_bytes) = match (self, self.get_narrow_fields()) {
+            (Self::Plain, _) => return Some([8 * rows.start..8 * rows.end.min(row_count), 0..0]),
+            (Self::WideBits { width, .. }, _) => (BitLayout::from_width(width), 4 * GROUP_LENGTH),
+            (_, Some((_, _, false, layout))) => (layout, 0),
+            _ => return None,
+        };
+        let group_bytes = layout.count_group_bytes(GROUP_LENGTH) + extra_bytes;
+        let groups = rows.start / GROUP_LENGTH..rows.end.min(row_count).div_ceil(GROUP_LENGTH);
+        let exceptions = layout.count_group_bytes(row_count)..layout.count_bytes(row_count);
+        Some([groups.start * group_bytes..groups.end * group_bytes, exceptions])
+    }
+}
+
 impl<'a> NarrowBlock<'a> {
     /// Returns `None` for another packing.
     pub fn new(packing: Packing, bytes: &'a [u8], row_count: usize) -> Result<Option<Self>> {
-        let (base, step, is_delta, layout) = match packing {
-            Packing::Bits { base, step, width, is_delta } => {
-                (base, step, is_delta, BitLayout::from_width(width))
-            }
-            Packing::PatchedBits { base, step, width, is_delta, exception_count, exception_bytes } => {
-                (base, step, is_delta, BitLayout { width, exception_count, exception_bytes })
-            }
-            Packing::Runs | Packing::Plain | Packing::WideBits { .. } => return Ok(None),
+        let Some((base, step, is_delta, layout)) = packing.get_narrow_fields() else {
+            return Ok(None);
         };
         Ok(Some(Self { base, step, is_delta, bits: BitBlock::new(layout, bytes, row_count)? }))
     }
 
+    pub fn has_independent_groups(&self) -> bool {
+        !self.is_delta
+    }
+
+    /// Overwrites `offsets` with whole groups from `first_group` on. They must be independent.
+    pub fn unpack_groups(&self, first_group: usize, offsets: &mut [u32]) {
+        self.bits.unpack_groups(first_group, offsets);
+    }
+
+    /// Appends `first_row` plus the index of each of `offsets` that stands for `integer`. Few should.
+    pub fn find_equal_rows(
+        &self,
+        offsets: &[u32],
+        integer: i64,
+        first_row: u32,
+        rows: &mut Vec<u32>,
+    ) {
+        const PART_LENGTH: usize = 64;
+        let (difference, step) = (integer.wrapping_sub(self.base) as u64, self.step.max(1));
+        let Some(expected) =
+            u32::try_from(difference / step).ok().filter(|_| difference % step == 0)
+        else {
+            return;
+        };
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for (part, start) in
+                    offsets.chunks(PART_LENGTH).zip((first_row..).step_by(PART_LENGTH))
+                {
+                    if part
+                        .iter()
+                        .fold(false, |has_match, &offset| has_match | (offset == expected))
+                    {
+                        rows.extend(
+                            (start..)
+                                .zip(part)
+                                .filter(|pair| *pair.1 == expected)
+                                .map(|pair| pair.0),
+                        );
+                    }
+                }
+            },
+        );
+    }
+
     /// Overwrites `offsets`, which has the block's rows, rounded up to whole groups.
     pub fn unpack_offsets(&self, offsets: &mut [u32]) {
-        self.bits.unpack_offsets(offsets);
+        self.bits.unpack_groups(0, offsets);
         if self.is_delta {
             // This is faster than `decompress_sorted`, whose intrinsics are not inlined.
             let mut sum = 0u32;
@@ -91,18 +167,28 @@ pub(crate) fn pack_integers(values: &[i64], output: &mut Vec<u8>) -> Packing {
         let mut offsets = map_slice(values, move |value| get_offset(value) as u32);
         let is_delta = offsets.is_sorted();
         if is_delta && !offsets.is_empty() {
-            let differences = map_pairs(&offsets[1..], &offsets, |offset, previous| offset - previous);
+            let differences =
+                map_pairs(&offsets[1..], &offsets, |offset, previous| offset - previous);
             offsets[1..].copy_from_slice(&differences);
         }
         offsets.resize(values.len().next_multiple_of(GROUP_LENGTH), 0);
-        let layout @ BitLayout { width, exception_count, exception_bytes } = BitLayout::choose(&offsets);
+        let layout @ BitLayout { width, exception_count, exception_bytes } =
+            BitLayout::choose(&offsets);
         // Runs decode faster than exceptions, and operators use them.
-        let plain_bytes = BitLayout::from_width(width.max(u8::from(exception_count > 0))).count_bytes(values.len());
+        let plain_bytes = BitLayout::from_width(width.max(u8::from(exception_count > 0)))
+            .count_bytes(values.len());
         if layout.count_bytes(values.len()).max(plain_bytes) <= run_bytes.min(8 * values.len()) {
             layout.pack_offsets(&mut offsets, output);
             return match exception_count {
                 0 => Packing::Bits { base, step, width, is_delta },
-                _ => Packing::PatchedBits { base, step, width, is_delta, exception_count, exception_bytes },
+                _ => Packing::PatchedBits {
+                    base,
+                    step,
+                    width,
+                    is_delta,
+                    exception_count,
+                    exception_bytes,
+                },
             };
         }
     }
@@ -132,7 +218,13 @@ pub(crate) fn pack_integers(values: &[i64], output: &mut Vec<u8>) -> Packing {
 fn count_runs(values: &[i64]) -> usize {
     run_vectorized(
         #[inline(always)]
-        || 1 + values.iter().zip(values.iter().skip(1)).map(|(left, right)| usize::from(left != right)).sum::<usize>(),
+        || {
+            1 + values
+                .iter()
+                .zip(values.iter().skip(1))
+                .map(|(left, right)| usize::from(left != right))
+                .sum::<usize>()
+        },
     )
 }
 
@@ -158,7 +250,7 @@ pub(crate) fn unpack_integers<T: Copy>(
             let mut high_bits = [0; GROUP_LENGTH];
             for index in 0..row_count.div_ceil(GROUP_LENGTH) {
                 let (high_block, low_bits) = read_wide_group(bytes, width, index)?;
-                high_block.unpack_offsets(&mut high_bits);
+                high_block.unpack_groups(0, &mut high_bits);
                 let low_bits = &low_bits[..GROUP_LENGTH.min(row_count - values.len())];
                 extend_with_pairs(&mut values, &high_bits, low_bits, move |high, low| {
                     convert(base.wrapping_add_unsigned(step.wrapping_mul(join_bits(high, low))))
@@ -197,8 +289,12 @@ fn read_wide_group(bytes: &[u8], width: u8, index: usize) -> Result<(BitBlock<'_
     let layout = BitLayout::from_width(width);
     let high_bytes = layout.count_bytes(GROUP_LENGTH);
     let group = bytes.chunks_exact(high_bytes + 4 * GROUP_LENGTH).nth(index);
-    let group = group.ok_or_else(|| Error::corrupted(format!("a segment block lacks group {index}")))?;
-    Ok((BitBlock::new(layout, &group[..high_bytes], GROUP_LENGTH)?, group[high_bytes..].as_chunks().0))
+    let group =
+        group.ok_or_else(|| Error::corrupted(format!("a segment block lacks group {index}")))?;
+    Ok((
+        BitBlock::new(layout, &group[..high_bytes], GROUP_LENGTH)?,
+        group[high_bytes..].as_chunks().0,
+    ))
 }
 
 #[inline(always)]
@@ -215,10 +311,13 @@ pub(crate) fn unpack_selected_integers(
 ) -> Result<Vec<i64>> {
     /// Decoding one offset takes as long as decoding this many together.
     const SINGLE_OFFSET_COST: usize = 16;
-    let select_rows = |get_value: &dyn Fn(usize) -> i64| Ok(rows.iter().map(|&row| get_value(row as usize)).collect());
+    let select_rows = |get_value: &dyn Fn(usize) -> i64| {
+        Ok(rows.iter().map(|&row| get_value(row as usize)).collect())
+    };
     match (packing, NarrowBlock::new(packing, bytes, row_count)?) {
         (_, Some(block @ NarrowBlock { base, step, .. })) => {
-            let restore = move |offset: u32| base.wrapping_add_unsigned(step.wrapping_mul(offset.into()));
+            let restore =
+                move |offset: u32| base.wrapping_add_unsigned(step.wrapping_mul(offset.into()));
             if !block.is_delta && SINGLE_OFFSET_COST * rows.len() <= row_count {
                 return select_rows(&|row| restore(block.bits.get_offset(row)));
             }
@@ -244,7 +343,9 @@ pub(crate) fn unpack_selected_integers(
         (Packing::Runs, _) if iterate_runs(bytes).map(|run| run.1).sum::<usize>() == row_count => {
             let (mut runs, mut value, mut end) = (iterate_runs(bytes), 0, 0);
             let find_value = |&row: &u32| {
-                while end <= row as usize && let Some((next_value, length)) = runs.next() {
+                while end <= row as usize
+                    && let Some((next_value, length)) = runs.next()
+                {
                     (value, end) = (next_value, end + length);
                 }
                 value
@@ -265,15 +366,18 @@ mod tests {
     fn every_packing_decodes_all_and_selected_rows() {
         let mut patched_count = 0;
         for seed in 0..600u64 {
-            let (width, row_count) = (seed % 60, [BLOCK_ROW_COUNT, 1 + seed as usize * 5][seed as usize / 60 % 2]);
+            let (width, row_count) =
+                (seed % 60, [BLOCK_ROW_COUNT, 1 + seed as usize * 5][seed as usize / 60 % 2]);
             let create_value = |row: u64| {
                 let bits = mix_bits(seed << 32 | (row / [1, 1, 1, 1, 300][seed as usize / 120]));
-                let extra_width = if bits.is_multiple_of(3 + seed % 7 * 20) { seed % 13 } else { 0 };
+                let extra_width =
+                    if bits.is_multiple_of(3 + seed % 7 * 20) { seed % 13 } else { 0 };
                 ((bits >> 1) >> 63u64.saturating_sub(width + extra_width)) as i64
             };
             let mut values = Vec::from_iter((0..row_count as u64).map(create_value));
             if seed % 11 < 3 {
-                (1..row_count).for_each(|row| values[row] = values[row].wrapping_add(values[row - 1]));
+                (1..row_count)
+                    .for_each(|row| values[row] = values[row].wrapping_add(values[row - 1]));
             }
             let mut bytes = Vec::new();
             let packing = pack_integers(&values, &mut bytes);

@@ -237,17 +237,10 @@ impl Segment {
 
     /// Decodes the ascending `rows` of a column, and only the blocks that have one.
     pub fn take_column(&self, column_index: usize, rows: &[u32]) -> Result<Column> {
-        let Some(reader) = self.open_column(column_index)?.filter(|_| !rows.is_empty()) else {
-            return Ok(Column::nulls(rows.len()));
-        };
-        let get_block = |row: u32| row as usize / BLOCK_ROW_COUNT;
-        let read_block = |rows: &[u32]| {
-            let offsets = Vec::from_iter(rows.iter().map(|row| row % BLOCK_ROW_COUNT as u32));
-            reader.read_rows(get_block(rows[0]), Some(&offsets))
-        };
-        let blocks = rows.chunk_by(|&left, &right| get_block(left) == get_block(right));
-        let blocks = blocks.map(read_block).collect::<Result<Vec<_>>>()?;
-        Ok(Column::concatenate(&Vec::from_iter(&blocks)))
+        match self.open_column(column_index)?.filter(|_| !rows.is_empty()) {
+            Some(reader) => reader.take_rows(rows),
+            None => Ok(Column::nulls(rows.len())),
+        }
     }
 
     /// Whether the segment has the column, as packed integers.

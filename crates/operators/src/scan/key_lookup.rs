@@ -48,6 +48,12 @@ impl<'a> KeyLookup<'a> {
         Self { segment, conjuncts, values: sets.into_iter().collect(), has_used_index: false }
     }
 
+    /// Returns the column by which the segment may locate the selected rows, and its values.
+    pub fn find_located_values(&self) -> Option<(ColumnId, &Column)> {
+        let column = self.segment.get_located_column().filter(|_| !self.values.is_empty())?;
+        Some((ColumnId(column as u32), self.values.get(&column)?))
+    }
+
     /// Returns, in ascending order, a superset of the blocks that have a selected row.
     pub fn list_blocks(&mut self) -> Vec<usize> {
         let indexes = self.segment.list_indexed_columns();

@@ -10,6 +10,7 @@ mod dense_key;
 mod grouped_scan;
 mod key_encoder;
 mod key_lookup;
+mod located_rows;
 mod message_pass;
 mod ordered_scan;
 mod part_scanner;

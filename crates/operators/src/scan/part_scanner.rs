@@ -50,6 +50,11 @@ impl<'a> ScanState<'a> {
         Self { dictionaries: BTreeMap::new(), code_filters: ScanFilters::default(), encoders }
     }
 
+    /// Returns the stored column that is read for column `id`.
+    pub fn get_stored_column(&self, id: ColumnId) -> ColumnId {
+        self.get_encoder(id).and_then(|encoder| encoder.borrow().get_encoded_column()).unwrap_or(id)
+    }
+
     /// Returns the encoder that outputs column `id`, if there is one.
     fn get_encoder(&self, id: ColumnId) -> Option<&'a RefCell<KeyEncoder>> {
         self.encoders.get(id.0.checked_sub(FIRST_ENCODED_COLUMN)? as usize)
@@ -117,10 +122,16 @@ impl<'a> PartScan<'a> {
             return Ok(Flow::Continue(()));
         };
         let scan = PartScan { conjuncts: &conjuncts, ..*self };
+        let mut lookup = segment.map(|segment| KeyLookup::new(segment, &conjuncts, self.filters));
+        if let Some(lookup) = &lookup
+            && let Some(rows) = scan.copy_located_rows(part, lookup, state)?
+        {
+            self.context.report_progress(part.row_count());
+            return scan.stream_part(&rows, state, sink);
+        }
         let mut reader = BlockReader::new(part, state);
         let mut backoff_counts = vec![0; self.filters.len()];
         let block_count = part.row_count().div_ceil(BLOCK_ROW_COUNT);
-        let mut lookup = segment.map(|segment| KeyLookup::new(segment, &conjuncts, self.filters));
         let mut blocks =
             lookup.as_mut().map_or_else(|| (0..block_count).collect(), KeyLookup::list_blocks);
         if let Some(segment) = segment.filter(|_| part.deleted.is_some()) {
@@ -430,9 +441,7 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
 
     /// Decodes a column of the current block, once. The first call decides whether it `is_lazy`.
     fn decode_block(&mut self, id: ColumnId, is_lazy: bool) -> Result<Block> {
-        let encoder = self.state.get_encoder(id);
-        let stored_id =
-            encoder.and_then(|encoder| encoder.borrow().get_encoded_column()).unwrap_or(id);
+        let (encoder, stored_id) = (self.state.get_encoder(id), self.state.get_stored_column(id));
         let index = match self.columns.iter().position(|column| column.id == id) {
             Some(index) => index,
             None => {

@@ -7,6 +7,7 @@ mod grouped_scans;
 mod key_lookups;
 mod large_joins;
 mod limits;
+mod located_rows;
 mod message_pass;
 mod partials;
 mod reference;

@@ -36,11 +36,15 @@ fn encode_segment(create_value: impl Fn(u64) -> f64) -> Vec<u8> {
         .into()
 }
 
-fn open_segment(bytes: &[u8]) -> Segment {
+pub fn open_segment(bytes: &[u8]) -> Segment {
     Segment::open(bytes.to_vec().into()).unwrap()
 }
 
 fn encode_summary(segment: &Segment) -> Vec<u8> {
+    encode_summary_with_types(segment, &TYPES)
+}
+
+pub fn encode_summary_with_types(segment: &Segment, types: &[DataType]) -> Vec<u8> {
     let create_column = |data_type| ColumnSchema {
         name: "c".into(),
         data_type,
@@ -48,7 +52,7 @@ fn encode_summary(segment: &Segment) -> Vec<u8> {
         default_sql: None,
     };
     let (name, primary_key, foreign_keys, pinned_nodes, retention) = Default::default();
-    let columns = TYPES.map(create_column).into();
+    let columns = types.iter().cloned().map(create_column).collect();
     let schema = TableSchema {
         id: TableId(0),
         name,
@@ -61,12 +65,12 @@ fn encode_summary(segment: &Segment) -> Vec<u8> {
     Summary::encode(segment, &schema, || Ok(())).unwrap().unwrap().into()
 }
 
-fn attach_summary(segment: &Segment, bytes: Vec<u8>) -> bool {
+pub fn attach_summary(segment: &Segment, bytes: Vec<u8>) -> bool {
     let summary = Summary::open_file(Arc::new(bytes::Bytes::from(bytes)), segment);
     summary.map(|summary| segment.attach_summary(summary)).is_ok()
 }
 
-fn create_context(segment: &Segment, deleted_rows: &[u32]) -> LocalContext {
+pub fn create_context(segment: &Segment, deleted_rows: &[u32]) -> LocalContext {
     let mut context = LocalContext::new(NodeId(0), "s000", NodeResources::new(usize::MAX, 0));
     let deleted = Some(Arc::new(deleted_rows.iter().collect()));
     let parts = vec![Part { first_row_id: 0, rows: PartRows::Segment(segment.clone()), deleted }];

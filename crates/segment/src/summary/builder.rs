@@ -92,7 +92,7 @@ impl Summary {
             encoders[index].add_statistic(columns, &mut budget_bytes);
         }
         let rollups = encoders.into_iter().map(RollupEncoder::finish).collect();
-        Ok(Some(Self::encode_file(segment, time_column, rollups)))
+        Self::encode_file(segment, time_column, keys.get_main_key(), rollups).map(Some)
     }
 }
 

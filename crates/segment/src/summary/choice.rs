@@ -87,6 +87,10 @@ impl Keys {
         Ok(keys)
     }
 
+    pub fn get_main_key(&self) -> Option<usize> {
+        Some(self.large_keys.first()?.column_index)
+    }
+
     /// Returns the most useful rollups first.
     pub fn choose_rollups(
         &self,

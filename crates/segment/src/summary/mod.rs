@@ -8,6 +8,7 @@
 mod builder;
 mod choice;
 mod grouping;
+mod locator;
 mod statistics;
 
 use std::ops::Range;
@@ -18,6 +19,7 @@ use cutwise_disk::FileReader;
 use cutwise_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
+use self::locator::{Locator, LocatorLayout};
 use crate::file_slice::FileSlice;
 use crate::{Segment, SegmentId};
 
@@ -51,6 +53,7 @@ pub struct Summary {
     pub time_column: usize,
     /// In ascending order of size.
     pub rollups: Vec<Rollup>,
+    pub(crate) locator: Option<Locator>,
 }
 
 pub struct Rollup {
@@ -111,6 +114,7 @@ struct Footer {
     time_column: usize,
     /// With the bytes of each rollup's groups and remainder.
     rollups: Vec<(RollupLayout, Range<usize>, Option<Range<usize>>)>,
+    locator: Option<LocatorLayout>,
 }
 
 impl RollupLayout {
@@ -143,10 +147,11 @@ impl Summary {
             Ok(Rollup { layout, groups: open_slice(groups)?, remainder })
         };
         let rollups = footer.rollups.into_iter().map(open_rollup).collect::<Result<_>>()?;
-        Ok(Self { time_column: footer.time_column, rollups })
+        let locator = footer.locator.map(|layout| layout.open(&file)).transpose()?;
+        Ok(Self { time_column: footer.time_column, rollups, locator })
     }
 
-    /// Checks every byte. Otherwise each block is checked when it is read.
+    /// Checks every byte but the checksums of chunks, whose damage costs only time. Otherwise each block is checked when it is read.
     pub fn verify(&self) -> Result<()> {
         self.list_segments().try_for_each(Segment::verify)
     }
@@ -157,14 +162,18 @@ impl Summary {
     }
 
     fn list_segments(&self) -> impl Iterator<Item = &Segment> {
-        self.rollups.iter().flat_map(|rollup| [&rollup.groups].into_iter().chain(&rollup.remainder))
+        let rollups = self.rollups.iter();
+        let segments =
+            rollups.flat_map(|rollup| [&rollup.groups].into_iter().chain(&rollup.remainder));
+        segments.chain(self.locator.as_ref().map(|locator| &locator.postings))
     }
 
     fn encode_file(
         segment: &Segment,
         time_column: usize,
+        main_key: Option<usize>,
         mut rollups: Vec<EncodedRollup>,
-    ) -> Bytes {
+    ) -> Result<Bytes> {
         rollups.sort_by_key(|rollup| {
             rollup.layout.periods.last().map(|period| period.groups.end + period.remainder_rows.end)
         });
@@ -177,12 +186,14 @@ impl Summary {
             (layout, append_bytes(groups), remainder.map(&mut append_bytes))
         };
         let rollups = rollups.into_iter().map(append_rollup).collect();
-        let footer = Footer { segment: segment.id(), time_column, rollups };
+        let locator = main_key.map(|column| LocatorLayout::encode(segment, column, &mut output));
+        let locator = locator.transpose()?.flatten();
+        let footer = Footer { segment: segment.id(), time_column, rollups, locator };
         let footer = postcard::to_stdvec(&footer).expect("a footer has known lengths");
         output.extend_from_slice(&footer);
         output.extend(
             [footer.len() as u32, crc32fast::hash(&footer)].map(u32::to_le_bytes).as_flattened(),
         );
-        output.into()
+        Ok(output.into())
     }
 }
