@@ -28,6 +28,7 @@ mod login;
 mod loss_warnings;
 mod lost_nodes;
 mod membership;
+mod model_exchange;
 mod model_sections;
 mod name_locks;
 mod node;

@@ -12,6 +12,7 @@ use cutwise_types::{NodeId, Result, TableId};
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
+use crate::model_exchange::{exchange_residuals, report_model_changes};
 
 /// Work that is repeated for each model whose rows have changed.
 struct MaintenanceTask {
@@ -50,6 +51,8 @@ pub async fn maintain_model_sections(node: Node, cache: Arc<InferenceCache>) {
     };
     tokio::join!(
         remove_files,
+        report_model_changes(&node, &cache),
+        exchange_residuals(&node),
         run_maintenance(FILE_MAINTENANCE, &node, &cache),
         run_maintenance(SUMMARY_MAINTENANCE, &node, &cache)
     );

@@ -76,7 +76,7 @@ pub(crate) enum Mode {
     Explain,
     ExplainAnalyze,
     /// Builds the indexes and fills the slices of the best plan for `query_count` queries, if a later
-    /// run of it takes at most `max_seconds`. No client waits for it.
+    /// run of it takes at most `max_seconds`. No client waits for it. Without that limit, it always runs.
     Setup {
         query_count: u32,
         max_seconds: f64,
@@ -248,6 +248,7 @@ impl<'a> QueryRun<'a> {
         let mut permit = permit.map_err(name_node)?;
         let attempt = self.plan_attempt(catalog, hosts, mode, stale_index).await?;
         let is_skipped = match mode {
+            Mode::Setup { max_seconds: f64::INFINITY, .. } => false,
             Mode::Setup { max_seconds, .. } => {
                 let prediction = &attempt.planned.prediction;
                 prediction.setup_seconds == 0.0 || prediction.get_later_seconds() > max_seconds

@@ -25,7 +25,7 @@ use crate::{
 /// Coordinates this node's queries and runs its ranks of all jobs. Clones share one executor.
 #[derive(Clone)]
 pub struct Executor {
-    state: Arc<ExecutorState>,
+    pub(crate) state: Arc<ExecutorState>,
 }
 
 /// The state that all queries on a node share.

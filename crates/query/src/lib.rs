@@ -7,6 +7,7 @@ mod executor;
 mod feedback;
 mod log;
 mod messages;
+mod model_setup;
 mod plan_feedback;
 mod planning;
 mod replanning;

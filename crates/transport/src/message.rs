@@ -26,6 +26,7 @@ impl Service {
     pub const ERASURE: Self = Self(10);
     pub const TRACE: Self = Self(11);
     pub const RECENT_WRITERS: Self = Self(12);
+    pub const MODELS: Self = Self(13);
 }
 
 /// A query flow from this number on is in [`Share::BACKGROUND`]. Unlike a message of

@@ -36,6 +36,7 @@ mod lookups;
 mod lost_tables;
 mod membership;
 mod misestimates;
+mod model_preparation;
 mod node_states;
 mod other_histories;
 mod outages;
