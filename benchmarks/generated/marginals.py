@@ -105,8 +105,10 @@ def write_bundle(model: Model, bundle: Path, is_pinned: bool) -> None:
     model.write_parquet(bundle / "data/s000/model.parquet")
 
 
-def time_query(cluster: Cluster, model: Model, label: str, factor: int) -> None:
-    query = f"""SELECT probability FROM marginals('model', ARRAY['v{model.first[factor]}'],
+def time_query(
+    cluster: Cluster, model: Model, label: str, factor: int, relation: str = "model"
+) -> None:
+    query = f"""SELECT probability FROM marginals('{relation}', ARRAY['v{model.first[factor]}'],
         '{{"v{model.second[factor]}": 1}}') WHERE state = 1"""
     with cluster.connect_to_node("s001") as connection:
         start_time, start_cpu = time.monotonic(), cluster.read_cpu_seconds()["s000"]
@@ -130,6 +132,18 @@ def update_factor(cluster: Cluster, model: Model, factor: int) -> None:
             f"""UPDATE model SET weight = 2 * weight WHERE cutwise_node = current_node()
             AND factor_id = {factor} AND states[1] = states[2]"""
         )
+
+
+def time_what_if(cluster: Cluster, model: Model, factor: int) -> None:
+    """Queries a view that changes one factor."""
+    with cluster.connect_to_node("s000") as connection:
+        connection.execute(
+            f"""CREATE VIEW what_if AS SELECT factor_id, variables, states,
+            CASE WHEN factor_id = {factor} AND states[1] = states[2] THEN 2 * weight ELSE weight END AS weight FROM model"""
+        )
+    model.weights[factor, 0] *= 2
+    time_query(cluster, model, "what-if view", factor, "what_if")
+    model.weights[factor, 0] /= 2
 
 
 def time_under_updates(cluster: Cluster, model: Model, seconds: int) -> None:
@@ -177,6 +191,7 @@ def measure_model(arguments: argparse.Namespace, model: Model, directory: Path) 
         for _ in range(3):
             update_factor(cluster, model, factor := model.draw_factor())
             time_query(cluster, model, "after a write", factor)
+        time_what_if(cluster, model, model.draw_factor())
         with cluster.connect_to_node("s000") as connection:
             connection.execute(
                 "SELECT count(DISTINCT weight) FROM model WHERE factor_id < 8000000"

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cutwise_algebra::Marginals;
 use cutwise_inference::{InferenceCache, ModelFragment, SectionStore};
 use cutwise_runtime::{run_blocking, run_compute};
-use cutwise_types::{NodeId, Result, TableId};
+use cutwise_types::{NodeId, Result, SqlState, TableId};
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
@@ -83,13 +83,19 @@ async fn run_maintenance(task: MaintenanceTask, node: &Node, cache: &Arc<Inferen
                     let fragment = ModelFragment { home, table, column_indexes, snapshot };
                     (task.refresh)(&cache.sections, fragment, &node)
                 };
-                match run_compute(refresh_model).await {
-                    Ok(()) => _ = refreshed_versions.insert((home, table), version),
-                    Err(error) => {
+                let outcome = run_compute(refresh_model).await;
+                let mut pause = task.pause_factor * start_time.elapsed();
+                match outcome {
+                    Err(error)
+                        if ![SqlState::DATA_EXCEPTION, SqlState::LIMIT_EXCEEDED]
+                            .contains(&error.state) =>
+                    {
                         tracing::debug!(table = schema.name, %error, "cannot summarize a model");
+                        pause = pause.max(task.interval);
                     }
+                    // The same rows would be refused again, and a query reports why.
+                    _ => _ = refreshed_versions.insert((home, table), version),
                 }
-                let pause = task.pause_factor * start_time.elapsed();
                 next_run_times.insert((home, table), Instant::now() + pause);
             }
         }

@@ -8,7 +8,7 @@ use cutwise_disk::Disk;
 use cutwise_holders::KeyCode;
 use cutwise_runtime::MemoryBudget;
 use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, TableSnapshot};
-use cutwise_types::{NodeId, Result, TableId};
+use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 
@@ -48,8 +48,8 @@ pub struct SectionStore {
 
 struct Slot {
     file: Mutex<Option<Arc<SectionFile>>>,
-    /// Those of the last query. The summaries depend on them.
-    shared_codes: Mutex<Option<Vec<KeyCode>>>,
+    /// Those of the last query. The summaries of the sections that have one depend on them.
+    shared_codes: Mutex<Vec<KeyCode>>,
     /// See [`SectionStore::get_summary_version`].
     summary_version: Mutex<Option<Version>>,
     /// Queries that can use `file` do not wait for it.
@@ -81,43 +81,32 @@ impl SectionStore {
                 self.summarize_writes(file, ModelFragment { snapshot, ..fragment }).ok();
             }
         };
-        let file =
-            self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_BACKGROUND, summarize_writes)?;
-        self.open_slot(fragment.home, fragment.table)
-            .summary_version
-            .lock()
-            .get_or_insert(file.version);
-        Ok(())
+        self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_BACKGROUND, summarize_writes).map(drop)
     }
 
     /// Returns a version that changes with the summaries of the root sections, as the background work
-    /// has last computed them, or `None` while the file is built or read. Most writes to a Bayesian network keep it.
+    /// has last computed them, or `None` while the file is built or read.
     pub fn get_summary_version(&self, home: NodeId, table: TableId) -> Option<Version> {
         *self.slots.try_lock()?.get(&(home, table))?.summary_version.lock()
     }
 
-    fn get_shared_codes(&self, fragment: ModelFragment<'_>) -> Option<Vec<KeyCode>> {
-        self.open_slot(fragment.home, fragment.table).shared_codes.lock().clone()
-    }
-
-    /// Summarizes the changed sections of a model that has been queried, so that no query has to.
+    /// Summarizes the changed sections, so that no query has to, even the first one of a replica.
     pub fn refresh_summaries(&self, fragment: ModelFragment<'_>) -> Result<()> {
-        if self.get_shared_codes(fragment).is_none() {
-            return Ok(());
-        }
-        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, drop)?;
+        let file = self.find_recent_file(fragment, ROWS_PER_CHANGE_IN_QUERY)?.ok_or_else(|| {
+            Error::new(SqlState::UNAVAILABLE, "the fragment has no recent section file")
+        })?;
         self.summarize_writes(file.clone(), fragment)?;
         let [_, name] = list_file_names(fragment.home, fragment.table);
         file.changed_summaries.write_file(&*self.disk, &name)
     }
 
     fn summarize_writes(&self, file: Arc<SectionFile>, fragment: ModelFragment<'_>) -> Result<()> {
-        let Some(shared_codes) = self.get_shared_codes(fragment) else { return Ok(()) };
-        let conditions = (Attempt::FIRST, &[][..]);
+        let slot = self.open_slot(fragment.home, fragment.table);
+        let (shared_codes, conditions) =
+            (slot.shared_codes.lock().clone(), (Attempt::FIRST, &[][..]));
         let sections =
             self.summarize_file::<FirstWeight>(file, fragment, &shared_codes, conditions, None)?;
-        *self.open_slot(fragment.home, fragment.table).summary_version.lock() =
-            Some(Version::from_content(&sections.get_root_versions()));
+        *slot.summary_version.lock() = Some(Version::from_content(&sections.get_root_versions()));
         Ok(())
     }
 
@@ -130,8 +119,7 @@ impl SectionStore {
         earlier: Option<&SectionedFragment>,
     ) -> Result<SectionedFragment> {
         let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, drop)?;
-        *self.open_slot(fragment.home, fragment.table).shared_codes.lock() =
-            Some(shared_codes.to_vec());
+        *self.open_slot(fragment.home, fragment.table).shared_codes.lock() = shared_codes.to_vec();
         self.summarize_file::<W>(file, fragment, shared_codes, conditions, earlier)
     }
 
@@ -200,37 +188,45 @@ impl SectionStore {
         self.slots.lock().entry((home, table)).or_insert_with(read_slot).clone()
     }
 
+    /// Returns the file, unless more than one row in `rows_per_change` has changed since its build.
+    fn find_recent_file(
+        &self,
+        fragment: ModelFragment<'_>,
+        rows_per_change: u64,
+    ) -> Result<Option<Arc<SectionFile>>> {
+        let file = self.open_slot(fragment.home, fragment.table).file.lock().clone();
+        let Some(file) = file else { return Ok(None) };
+        let snapshot = &select_committed_rows(fragment.snapshot);
+        let row_ids = snapshot.list_live_row_ids();
+        let max_change_count = (row_ids.len() / rows_per_change).max(self.section_row_count.into());
+        let is_usable = (&row_ids ^ &file.footer.row_ids).len() <= max_change_count
+            && file.footer.column_indexes == fragment.column_indexes
+            && file.matches_rows(ModelFragment { snapshot, ..fragment })?;
+        Ok(is_usable.then_some(file))
+    }
+
     fn get_or_build_file(
         &self,
         fragment: ModelFragment<'_>,
         rows_per_change: u64,
         summarize_writes: impl FnOnce(Arc<SectionFile>),
     ) -> Result<Arc<SectionFile>> {
-        // The row ids of an open transaction are used again, so they stay out of the file.
-        let snapshot = &fragment.snapshot.select_row_range(0..FIRST_PROVISIONAL_ROW_ID);
-        let (slot, row_ids) =
-            (self.open_slot(fragment.home, fragment.table), snapshot.list_live_row_ids());
-        let max_change_count = (row_ids.len() / rows_per_change).max(self.section_row_count.into());
-        let find_recent_file = || -> Result<_> {
-            let Some(file) = slot.file.lock().clone() else { return Ok(None) };
-            let is_usable = (&row_ids ^ &file.footer.row_ids).len() <= max_change_count
-                && file.footer.column_indexes == fragment.column_indexes
-                && file.matches_rows(fragment)?;
-            Ok(is_usable.then_some(file))
-        };
-        if let Some(file) = find_recent_file()? {
+        if let Some(file) = self.find_recent_file(fragment, rows_per_change)? {
             return Ok(file);
         }
+        let slot = self.open_slot(fragment.home, fragment.table);
         let _lock = slot.build_lock.lock();
-        if let Some(file) = find_recent_file()? {
+        if let Some(file) = self.find_recent_file(fragment, rows_per_change)? {
             return Ok(file);
         }
+        let snapshot = &select_committed_rows(fragment.snapshot);
+        let row_count = snapshot.count_live_rows();
         let ([name, _], fragment) = (
             list_file_names(fragment.home, fragment.table),
             ModelFragment { snapshot, ..fragment },
         );
-        self.disk.check_derived_space(&name, 0, BUILD_BYTES_PER_ROW * row_ids.len())?;
-        let section_row_count = (row_ids.len() / TARGET_SECTION_COUNT)
+        self.disk.check_derived_space(&name, 0, BUILD_BYTES_PER_ROW * row_count)?;
+        let section_row_count = (row_count / TARGET_SECTION_COUNT)
             .max(MIN_SECTION_ROW_COUNT)
             .min(self.section_row_count.into()) as u32;
         match SectionFile::build(fragment, section_row_count, &*self.disk, &name, &self.memory) {
@@ -243,6 +239,11 @@ impl SectionStore {
             Err(error) => self.disk.remove_file(&name).and(Err(error)),
         }
     }
+}
+
+/// The row ids of an open transaction are used again, so they stay out of the file.
+fn select_committed_rows(snapshot: &TableSnapshot) -> TableSnapshot {
+    snapshot.select_row_range(0..FIRST_PROVISIONAL_ROW_ID)
 }
 
 fn list_file_names(home: NodeId, table: TableId) -> [String; 2] {
