@@ -122,14 +122,19 @@ impl Interner {
         hash as usize & (self.slots.len() - 1)
     }
 
+    #[inline]
+    fn get_next_slot(&self, slot: usize) -> usize {
+        /// Odd, so that it reaches every slot, and longer than a run of consecutive keys.
+        const PROBE_STEP: usize = 17;
+        (slot + PROBE_STEP) & (self.slots.len() - 1)
+    }
+
     /// Returns the first slot for `key` that is free or whose index satisfies `is_match`.
     #[inline]
     fn find_slot(&self, key: i64, is_match: impl Fn(u32) -> bool) -> usize {
-        /// Odd, so that it reaches every slot, and longer than a run of consecutive keys.
-        const PROBE_STEP: usize = 17;
         let mut slot = self.get_first_slot(key);
         while self.slots[slot] != u32::MAX && !is_match(self.slots[slot]) {
-            slot = (slot + PROBE_STEP) & (self.slots.len() - 1);
+            slot = self.get_next_slot(slot);
         }
         slot
     }
@@ -171,15 +176,25 @@ impl Interner {
         let mut indexes = Vec::with_capacity(keys.len());
         for keys in keys.chunks(PREFETCH_BATCH_LENGTH) {
             if !self.slots.is_empty() {
-                let slots = Vec::from_iter(keys.iter().map(|&key| self.get_first_slot(key)));
-                slots.iter().for_each(|&slot| prefetch_item(&self.slots, slot));
-                for index in slots.iter().map(|&slot| self.slots[slot]) {
-                    prefetch_item(&self.keys, if index == u32::MAX { 0 } else { index as usize });
-                }
+                self.prefetch_probes(keys);
             }
             indexes.extend(keys.iter().map(|&key| self.intern_key(key)));
         }
         indexes
+    }
+
+    /// Advances the probes of all `keys` together, until each is at a free or matching slot.
+    fn prefetch_probes(&self, keys: &[i64]) {
+        let mut probes = Vec::from_iter(keys.iter().map(|&key| (key, self.get_first_slot(key))));
+        while !probes.is_empty() {
+            probes.iter().for_each(|&(_, slot)| prefetch_item(&self.slots, slot));
+            probes.retain(|&(_, slot)| self.slots[slot] != u32::MAX);
+            probes
+                .iter()
+                .for_each(|&(_, slot)| prefetch_item(&self.keys, self.slots[slot] as usize));
+            probes.retain(|&(key, slot)| self.keys[self.slots[slot] as usize] != key);
+            probes.iter_mut().for_each(|(_, slot)| *slot = self.get_next_slot(*slot));
+        }
     }
 
     fn grow_slots(&mut self) {

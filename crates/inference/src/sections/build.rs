@@ -23,7 +23,7 @@ use super::key_map::{KeyMap, KeyMapWriter};
 use super::layout::{Footer, SectionFile, SectionLayout};
 use super::partition::{Partition, partition_factors};
 use super::validation::{RangeDigests, identify_part};
-use crate::index_lists::{IndexLists, Interner, prefetch_item};
+use crate::index_lists::{IndexLists, Interner, prefetch_item, prefetch_items};
 use crate::query::{Attempt, FirstWeight};
 use crate::runs::ModelFragment;
 
@@ -119,6 +119,7 @@ impl Assembler<'_> {
 
     /// Appends the sections of `partition` without their content, and returns their row counts.
     fn add_level(&mut self, graph: FactorGraph, partition: &Partition) -> Result<Vec<u64>> {
+        const PREFETCH_DISTANCE: u32 = 32;
         const NO_SECTION: u32 = u32::MAX;
         const SEVERAL_SECTIONS: u32 = u32::MAX - 1;
         let (codes, first_section) = (&graph.variable_codes, self.sections.len() as u32);
@@ -127,6 +128,9 @@ impl Assembler<'_> {
         let mut boundaries = vec![Vec::new(); partition.section_count];
         let mut row_counts = vec![0; partition.section_count];
         for (factor, &section) in (0..).zip(&partition.factor_sections) {
+            if factor + PREFETCH_DISTANCE < graph.row_counts.len() as u32 {
+                prefetch_items(&sections, graph.scopes.get_list(factor + PREFETCH_DISTANCE));
+            }
             row_counts[section as usize] += u64::from(graph.row_counts[factor as usize]);
             for &variable in graph.scopes.get_list(factor) {
                 let first = &mut sections[variable as usize];

@@ -115,9 +115,12 @@ pub fn partition_factors(
             vertices[variable as usize].destination = vertices[destination as usize].destination;
         }
     }
-    for owner in &mut owners {
-        *owner =
-            vertices.get(*owner as usize).map_or(0, |vertex| vertex.destination - SECTION_FLAG);
+    for owners in owners.chunks_mut(PREFETCH_BATCH_LENGTH) {
+        prefetch_items(&vertices, owners);
+        for owner in owners {
+            *owner =
+                vertices.get(*owner as usize).map_or(0, |vertex| vertex.destination - SECTION_FLAG);
+        }
     }
     Ok(Partition { factor_sections: owners, section_count: section_count as usize + 1 })
 }
