@@ -10,7 +10,7 @@ use std::time::Duration;
 use cutwise_algebra::Marginals;
 use cutwise_inference::{InferenceCache, Version};
 use cutwise_query::{QueryOptions, QueryOrigin, QueryRequest};
-use cutwise_runtime::decode_message;
+use cutwise_runtime::{Share, decode_message};
 use cutwise_sql::Statement;
 use cutwise_transport::{Class, Request, Service};
 use cutwise_types::{Error, Result, TableId, TableSchema, quote_identifier, quote_literal};
@@ -135,6 +135,8 @@ async fn prepare_model(node: &Node, schema: &TableSchema) -> Result<bool> {
         submission_time,
         options: QueryOptions::default(),
         overlay: None,
+        share: Share::BACKGROUND,
+        sharing_scope: None,
         unavailable_homes: Default::default(),
     };
     node.executor.prepare_model(request).await
