@@ -15,10 +15,10 @@ factors it was then refused, although the target depended on three of them.
 | Carry each exact value modulo a prime | Chosen for exact ties. It needs no structure and no second attempt. |
 | Descend from the first attempt's messages, and drop those that sum to a constant | Chosen for near ties, which do need more bits. The residues supply the test for a constant. |
 
-The residue test is probabilistic, as the fingerprints of `most_probable_states` and the content hashes of all caches are. It errs only if a
+The residue test is probabilistic, as the content hashes of all caches are. It errs only if a
 probability is within the error bound of a midpoint, typically 2^-90, and the difference is a nonzero multiple of the prime. The result would then
 be the other neighbour of that midpoint. The Mersenne prime 2^61 - 1 would be faster, but 2^61 is 1 modulo it, so a perturbation of 2^-k - 2^-(k + 61)
-would count as zero. The prime is fixed, because section files store residues.
+would count as zero.
 
 Near ties were not in the first plan. Evidence 100 steps below a tied target moves it by about 2^-150, so they are as common as ties.
 
@@ -36,3 +36,18 @@ A query without a tie takes 0.026 to 0.030 s after a write. The residues add 8 b
 marginals.md puts 38 kB on its busiest link instead of 28 kB, and later ones 1.5 to 2.5 kB instead of 1.1 to 1.8 kB. In a Bayesian network on 640
 nodes, a query after an update below all shared variables on every node puts 1.7 to 2.9 kB there, and after an update of every shared factor 12 to 13 kB
 (`measure_link_bytes_of_a_bayesian_network_under_updates`).
+
+## A secret prime
+
+With a fixed prime, three weights suffice to move a tie by a multiple of it, and the last digit was then wrong. `most_probable_states` had a second such prime.
+
+| Design | Verdict |
+| --- | --- |
+| Confirm each tie exactly | Not built. Below a long chain that needs unbounded precision, unless the chain is dropped, which residues decide. |
+| A prime for each query | Not built. Section files store residues. |
+| A prime for each node | Not built. Ties between nodes, which are common in `most_probable_states`, would need a second attempt. |
+| A prime from the cluster id | Not built. `SHOW TOPOLOGY` reveals it, and a node starts without it. |
+| A prime from the verifier in `roles.json` | Chosen. It is random, equal on all nodes and known at the start. |
+
+The prime is a global of the process, because a pointer in each weight would add a fifth to its size. Nodes with different primes prove no equality, so they
+refuse at worst. A section file names its prime.
