@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::loss_warnings::{list_scanned_homes, track_incomplete_homes};
 use crate::settings::{
-    APPLICATION_NAME, CONTENT_CACHE, FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME,
-    QUERY_SHARING, UNAVAILABLE_TIMEOUT,
+    APPLICATION_NAME, CONTENT_CACHE, FORCE_REPLANNING, FORCE_RESUMPTION, FORCE_STREAMING,
+    MAX_QUERY_TIME, QUERY_SHARING, UNAVAILABLE_TIMEOUT,
 };
 use crate::{ResultSet, Session, StatementResult, TransactionStatus};
 
@@ -315,6 +315,7 @@ impl Session {
                 _ => CacheMode::On,
             },
             forces_replanning: settings.has_value(FORCE_REPLANNING, "on"),
+            forces_resumption: settings.has_value(FORCE_RESUMPTION, "on"),
             forces_streaming: settings.has_value(FORCE_STREAMING, "on"),
             summarizes_rows: false,
         };

@@ -21,6 +21,7 @@ pub const CONTENT_CACHE: &str = "cutwise.content_cache";
 pub const QUERY_SHARING: &str = "cutwise.query_sharing";
 pub const PRIORITY: &str = "cutwise.priority";
 pub const FORCE_REPLANNING: &str = "cutwise.force_replanning";
+pub const FORCE_RESUMPTION: &str = "cutwise.force_resumption";
 pub const FORCE_STREAMING: &str = "cutwise.force_streaming";
 const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
 pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
@@ -98,6 +99,7 @@ const DEFINITIONS: &[Definition] = &[
     #[cfg(feature = "testing")]
     define(FORCE_REPLANNING, "off", Domain::Boolean, "Changes each query's plan between stages, for tests."),
     #[cfg(feature = "testing")]
+    define(FORCE_RESUMPTION, "off", Domain::Boolean, "Discards a query's first answer, and resumes its snapshot on random replicas, for tests."),
     define(FORCE_STREAMING, "off", Domain::Boolean, "Treats each stage's output as too large to hold, for tests."),
     define(STATEMENT_TIMEOUT, "0", Domain::Duration, "The longest time of a statement; 0 is no limit."),
     define(DEFAULT_READ_ONLY, "off", Domain::Boolean, "Whether new transactions are read-only."),

@@ -21,8 +21,8 @@ use crate::exchange::{RankSizes, StartedLookup, sum_delays};
 use crate::executor::RankExecutor;
 use crate::program::{QueryProgram, compute_shape};
 use crate::stage::{
-    BacklogEntry, CacheMode, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, Profiler,
-    Stage, StageGraph, StageId, StageOutput, StageOutputs, Work, get_operator_profiler,
+    BacklogEntry, CacheMode, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, PipelineTask,
+    Profiler, Stage, StageGraph, StageId, StageOutput, StageOutputs, Work, get_operator_profiler,
     update_stage_record,
 };
 
@@ -260,7 +260,7 @@ impl<'a> Interpreter<'a> {
         let is_short = pipeline.is_short();
         let backlog_entry = if is_short { None } else { self.admit_pipeline(&pipeline)? };
         let create_listener = backlog_entry.as_ref().map(BacklogEntry::prepare_listener);
-        // The CPU time is `None` if the output was reused.
+        let task = PipelineTask { id, pipeline: pipeline.clone(), overflow };
         let compute_output = move |context: &LocalContext| {
             let entry = OutputEntry::open(&cache, mode, &pipeline, context);
             if let Some(entry) = &entry
@@ -280,7 +280,10 @@ impl<'a> Interpreter<'a> {
             }
             Ok((output, Some(cpu_time)))
         };
-        let (output, cpu_time) = self.compute(is_short, compute_output).await?;
+        let (output, cpu_time) = match is_short {
+            true => self.compute(true, compute_output).await?,
+            false => task.run(self.rank, self.create_context(), compute_output).await?,
+        };
         match (cpu_time, backlog_entry) {
             (Some(cpu_time), Some(entry)) => entry.record_cpu_time(cpu_time),
             (Some(_), None) => {}
@@ -318,12 +321,16 @@ impl<'a> Interpreter<'a> {
         is_short: bool,
         work: impl FnOnce(&LocalContext) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let context = LocalContext {
+        let context = self.create_context();
+        run_compute_unless(is_short, move || work(&context)).await
+    }
+
+    fn create_context(&self) -> LocalContext {
+        LocalContext {
             profiler: get_operator_profiler(),
             max_join_time: self.program.max_join_time,
             ..self.rank.local.clone()
-        };
-        run_compute_unless(is_short, move || work(&context)).await
+        }
     }
 
     /// Runs work for other ranks that this rank's own rows do not wait for.

@@ -10,7 +10,9 @@ use cutwise_runtime::sleep_excluding_pauses;
 use cutwise_segment::TableSnapshot;
 use cutwise_topology::Tree;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
 use crate::leases::Leases;
 use crate::liveness::wait_for_lost_host;
@@ -19,13 +21,19 @@ use crate::outbox::TICK_SECONDS;
 use crate::pin_schedule::PinSchedule;
 use crate::pins::PinReport;
 use crate::rank::{Origin, RootEvent, RootInput, start_rank};
-use crate::wire::Header;
+use crate::registry::RankEnd;
+use crate::resumption::{Resumption, RetainedSnapshot};
+use crate::retained::{ANNOUNCEMENT_INTERVAL, Announcement, announce_retention};
+use crate::wire::{Header, PinSource};
 use crate::{Failure, Fault, JobId, JobNode, JobResult, Program, Stale, is_binding_valid};
 
 /// About the size of a header with its packet.
 const HEADER_BYTES: f64 = 300.0;
 /// A suspicion may be false, so it ends only a job that is younger than this.
 const MAX_DISCARDED_TIME: Duration = Duration::from_secs(3);
+/// A younger job is not worth the messages that retain its snapshot, and starts again after a fault.
+const ANNOUNCEMENT_AGE: Duration = Duration::from_millis(600);
+const CHEAP_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(2);
 
 /// Applies a transaction's uncommitted writes to a pinned table of the coordinator's fragment.
 /// Added rows must have row ids above those of every committed row.
@@ -43,8 +51,7 @@ pub struct Job<'a> {
     pub view_names: &'a [String],
     /// Whether the fragments' snapshots must be consistent with each other.
     pub is_fenced: bool,
-    /// Whether the job is the first attempt of a query, which admission control counts.
-    pub is_new_query: bool,
+    pub resumption: Resumption,
     /// Whether a rank sends a digest in place of a payload that the receiver has.
     pub caches_messages: bool,
     /// Whether each rank reports a summary of its pinned rows.
@@ -73,45 +80,101 @@ pub struct JobOutput {
 struct AbortGuard<'a> {
     node: &'a JobNode,
     id: JobId,
-    has_succeeded: bool,
+    /// `None` once the job has succeeded.
+    end: Option<RankEnd>,
 }
 
 impl Drop for AbortGuard<'_> {
     fn drop(&mut self) {
-        if !self.has_succeeded {
-            self.node.registry.abort_rank(self.id, self.node.id, true);
+        if let Some(end) = self.end {
+            self.node.registry.end_rank(self.id, self.node.id, end);
         }
     }
 }
 
-/// If `pins_first`, the program is sent only after the pins are valid. That adds a round trip, but
-/// the job's own work cannot delay its pins, and an expired lease discards no work.
+/// What the earlier attempts of a query decide about a job.
+pub(crate) struct JobAttempt {
+    pub id: JobId,
+    /// Whether the program is sent only after the pins are valid. That adds a round trip, but the
+    /// job's own work cannot delay its pins, and an expired lease discards no work.
+    pub pins_first: bool,
+    /// The snapshot that the job resumes, if any. The job stores its own once that is retained.
+    pub snapshot: Arc<Mutex<Option<RetainedSnapshot>>>,
+}
+
 pub(crate) async fn run_job(
     node: &Arc<JobNode>,
     job: Job<'_>,
-    id: JobId,
-    pins_first: bool,
+    attempt: JobAttempt,
+) -> JobResult<JobOutput> {
+    let mut guard = AbortGuard { node, id: attempt.id, end: Some(RankEnd::abort(true)) };
+    let result = coordinate_job(node, job, attempt).await;
+    match &result {
+        Ok(_) => guard.end = None,
+        Err(Failure::Fault(Fault::Disconnected)) => guard.end = Some(RankEnd::interrupt(true)),
+        Err(_) => {}
+    }
+    result
+}
+
+async fn coordinate_job(
+    node: &Arc<JobNode>,
+    job: Job<'_>,
+    JobAttempt { id, pins_first, snapshot }: JobAttempt,
 ) -> JobResult<JobOutput> {
     let ranks = job.control_tree.list_members();
     if !job.homes.is_subset(&ranks) {
         // A host became unreachable between its choice and the planning.
         return Err(Failure::DISCONNECTED);
     }
-    let header = job.build_header(node, pins_first)?;
+    let link_state = node.mesh.get_link_state();
+    let (pin_source, start_time) = match &mut *snapshot.lock() {
+        Some(snapshot) => {
+            snapshot.generation.number += 1;
+            snapshot.evicted_ranks = NodeSet::new();
+            (snapshot.hosts, snapshot.link_state) = (job.hosts.clone(), link_state.clone());
+            (PinSource::Retained(snapshot.generation), snapshot.start_time)
+        }
+        None if job.resumption != Resumption::Never && ranks.len() > 1 => {
+            (PinSource::NewRetained, Instant::now())
+        }
+        None => (PinSource::New, Instant::now()),
+    };
+    let header = job.build_header(node, pin_source, pins_first)?;
+    let generation = header.get_generation(id);
+    let mut announcement_time = start_time + job.get_announcement_age();
+    let retain_snapshot = || {
+        let Some(generation) = generation else { return };
+        let mut snapshot = snapshot.lock();
+        let snapshot = snapshot.get_or_insert_with(|| RetainedSnapshot {
+            generation,
+            announcement_count: 0,
+            start_time,
+            topology_version: job.catalog.topology_version,
+            control_tree: job.control_tree.clone(),
+            homes: job.homes.clone(),
+            hosts: job.hosts.clone(),
+            evicted_ranks: NodeSet::new(),
+            link_state: link_state.clone(),
+        });
+        snapshot.announcement_count += 1;
+        let announcement =
+            Announcement { snapshot: generation.snapshot, number: snapshot.announcement_count };
+        announce_retention(node, id, announcement, node.id);
+    };
     let payload = node.programs.compress_program(&job.program, job.shape, &ranks).await?;
     let (program_sender, program) = oneshot::channel();
     let mut unsent_program = Some((program_sender, payload));
     let (events, mut root_events) = mpsc::unbounded_channel();
     let mut reported_failure = node.registry.coordinate_job(id);
     let hosts = ranks.iter().map(|rank| header.get_host(rank)).collect();
-    let choose_link_state = |age| match age < MAX_DISCARDED_TIME {
+    let choose_link_state = |_| match start_time.elapsed() < MAX_DISCARDED_TIME {
         true => node.choose_link_state(job.catalog),
         false => node.mesh.get_link_state(),
     };
     let mut lost_host = std::pin::pin!(wait_for_lost_host(node, &hosts, choose_link_state));
 
     let mut leases = Leases::start(header.pin_schedule.as_ref());
-    let mut guard = AbortGuard { node, id, has_succeeded: false };
     let root = RootInput { program, overlay: job.overlay.clone(), events };
     start_rank(node, id, node.id, header.clone(), 0, Origin::Root(root));
 
@@ -153,20 +216,49 @@ pub(crate) async fn run_job(
                 leases.end_pins(node)?;
                 return Err(Fault::LeaseExpired.into());
             }
+            () = async { sleep_until(announcement_time).await }, if is_pinned && generation.is_some() => {
+                retain_snapshot();
+                announcement_time = Instant::now() + ANNOUNCEMENT_INTERVAL;
+            }
             host = &mut lost_host => {
                 tracing::debug!(job = ?id, ?host, "a host is lost");
                 return Err(Failure::DISCONNECTED);
             }
         }
     }
-    guard.has_succeeded = true;
+    if job.resumption == Resumption::Forced && generation.is_some() {
+        retain_snapshot();
+        if let Some(snapshot) = &mut *snapshot.lock() {
+            let is_evicted =
+                |&rank: &NodeId| rank != node.id && node.draw_random().is_multiple_of(2);
+            snapshot.evicted_ranks = ranks.iter().filter(is_evicted).collect();
+        }
+        // The announcement takes about as long as the job.
+        tokio::time::sleep(start_time.elapsed()).await;
+        return Err(Failure::DISCONNECTED);
+    }
     output.logical_seconds = f64::from(end_time) * TICK_SECONDS;
     Ok(output)
 }
 
 impl Job<'_> {
+    /// Returns the age at which the job's pins are retained. A cheap job is that old only on slow links
+    /// or under overload, where further messages do harm.
+    fn get_announcement_age(&self) -> Duration {
+        match self.resumption {
+            Resumption::Forced => Duration::ZERO,
+            _ if self.cost.is_cheap() => CHEAP_ANNOUNCEMENT_AGE,
+            _ => ANNOUNCEMENT_AGE,
+        }
+    }
+
     /// After `has_lease_expired`, the fences get the longest lease.
-    fn build_header(&self, node: &JobNode, has_lease_expired: bool) -> JobResult<Header> {
+    fn build_header(
+        &self,
+        node: &JobNode,
+        pin_source: PinSource,
+        has_lease_expired: bool,
+    ) -> JobResult<Header> {
         let topology = &self.catalog.topology;
         let (link_state, max_lease) = (node.mesh.get_link_state(), node.store.get_max_lease());
         let get_delay = |child, parent| {
@@ -178,7 +270,8 @@ impl Job<'_> {
         };
         let pin_time = if has_lease_expired { max_lease } else { node.pin_time.get_average() };
         // A single pin is a snapshot by itself.
-        let pin_schedule = (self.is_fenced && self.homes.len() > 1).then(|| {
+        let is_fenced = self.is_fenced && !matches!(pin_source, PinSource::Retained(_));
+        let pin_schedule = (is_fenced && self.homes.len() > 1).then(|| {
             PinSchedule::new(self.control_tree, &self.homes, get_delay, pin_time, max_lease)
         });
         Ok(Header {
@@ -188,9 +281,9 @@ impl Job<'_> {
             hosts: self.hosts.clone(),
             homes: self.homes.clone(),
             tables: self.tables.iter().map(|(table, _)| *table).collect(),
+            pin_source,
             pin_schedule,
             timeout_seconds: u32::try_from(self.timeout.as_secs() + 2).unwrap_or(u32::MAX),
-            is_new_query: self.is_new_query,
             caches_messages: self.caches_messages,
             summarizes_rows: self.summarizes_rows,
             cost: self.cost,

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_collective::Message;
-use cutwise_runtime::{decode_message, encode_message};
+use cutwise_runtime::decode_message;
 use cutwise_transport::{Class, MeshEvent, Service};
 use cutwise_types::{Error, NodeId, SqlState};
 
 use crate::rank::{Origin, start_rank};
+use crate::registry::RankEnd;
 use crate::requests::JobRequest;
+use crate::retained::announce_retention;
 use crate::wire::{Body, Envelope};
 use crate::{Failure, JobId, JobNode};
 
@@ -47,12 +49,11 @@ fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: 
         let memory = &node.resources.memory;
         if let Err(error) = node.registry.deliver_message(job, destination, message, memory) {
             report_failure(node, job, error.into());
-            node.registry.abort_rank(job, destination, false);
+            node.registry.end_rank(job, destination, RankEnd::abort(false));
         }
     };
     let send_reply = |body| {
-        let payload = encode_message(&Envelope { destination, body });
-        if let Err(error) = node.mesh.send(source, Service::COLLECTIVE, class, payload) {
+        if let Err(error) = (Envelope { destination, body }).send(&node.mesh, source, class) {
             report_failure(node, job, convert_send_error(error));
         }
     };
@@ -61,7 +62,7 @@ fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: 
             if process_id != node.mesh.get_link_state().get_process_id(node.id) =>
         {
             report_failure(node, job, Failure::DISCONNECTED);
-            node.registry.abort_rank(job, destination, false);
+            node.registry.end_rank(job, destination, RankEnd::abort(false));
         }
         Body::Start { header, logical_time, .. } => {
             start_rank(node, job, destination, header, logical_time, Origin::ParentHost(source))
@@ -80,9 +81,11 @@ fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: 
             // The next attempt sends the payload itself.
             None => report_failure(node, job, Failure::DISCONNECTED),
         },
-        Body::Abort { may_unfence } => {
-            node.registry.abort_rank(job, destination, may_unfence);
+        Body::Abort { may_unfence, may_resume } => {
+            let end = RankEnd { is_complete: false, may_unfence, may_resume };
+            node.registry.end_rank(job, destination, end);
         }
+        Body::Retain { announcement } => announce_retention(node, job, announcement, destination),
     }
 }
 
@@ -110,14 +113,21 @@ pub(crate) fn report_failure(node: &Arc<JobNode>, job: JobId, failure: Failure) 
     send_report(node, job.get_coordinator(), vec![job], failure);
 }
 
-fn send_report(node: &Arc<JobNode>, coordinator: NodeId, jobs: Vec<JobId>, failure: Failure) {
+fn send_report(node: &Arc<JobNode>, coordinator: NodeId, mut jobs: Vec<JobId>, failure: Failure) {
     tracing::debug!(?jobs, reporter = ?node.id, ?failure, "reporting a failure");
     if coordinator == node.id {
         return node.registry.fail_coordinated_jobs(&jobs, &failure);
     }
+    // A job can lose thousands of frames, and as many reports would delay the links' heartbeats.
+    jobs.retain(|&job| node.registry.begin_report(job));
+    if jobs.is_empty() {
+        return;
+    }
     let reporter = node.clone();
     node.spawn_task(async move {
-        deliver_report(&reporter, coordinator, jobs, failure).await;
+        if !deliver_report(&reporter, coordinator, jobs.clone(), failure).await {
+            reporter.registry.cancel_reports(&jobs);
+        }
     });
 }
 

@@ -29,6 +29,8 @@ pub enum Fault {
     Unavailable(Error),
     /// The pins took so long that a fence may have expired before the last one.
     LeaseExpired,
+    /// A host no longer has the pin of the snapshot that the job resumes.
+    SnapshotLost,
 }
 
 /// The coordinator relied on something that is out of date.

@@ -3,6 +3,7 @@
 //! A *job* runs one program on the members of a control tree, over one snapshot. Each member is a
 //! *rank*: a home, whose work runs on a replica while the home is down. Its messages are reliable, so a
 //! link fault costs only a retransmission. A lost node fails the job, and the coordinator starts another.
+//! That one resumes a long job, on the same snapshot; see `retained`.
 //!
 //! The header travels down the control tree. Each rank pins and fences its fragments on arrival, or
 //! after the slow ranks have, and starts the program.
@@ -28,6 +29,8 @@ mod program_cache;
 mod rank;
 mod registry;
 mod requests;
+mod resumption;
+mod retained;
 mod retrier;
 mod retry;
 mod retry_queue;
@@ -42,6 +45,7 @@ pub use load::{CostClass, LoadRecorder, RankLoad};
 pub use mesh_view::{MeshView, MeshViewCache, ReplicaHosts};
 pub use node::{JobNode, JobNodeConfig, ProgramRunner};
 pub use rank::Rank;
+pub use resumption::Resumption;
 pub use retrier::Retrier;
 pub use retry::{Feedback, RetryLimits};
 pub use row_summary::{RowSummaries, RowSummary};

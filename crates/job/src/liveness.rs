@@ -13,7 +13,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use crate::dispatch::report_failure;
-use crate::registry::{Dependency, RankState};
+use crate::registry::{Dependency, RankEnd, RankState};
 use crate::requests::JobRequest;
 use crate::{Failure, JobNode};
 
@@ -21,7 +21,7 @@ use crate::{Failure, JobNode};
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A host may be cut off only for a moment, so a job waits for it for its own age divided by this.
 const GRACE_PERIOD_DIVISOR: u32 = 8;
-const MAX_GRACE_PERIOD: Duration = Duration::from_secs(2);
+const MAX_GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 /// Returns the first of `hosts` that restarts, or stays unreachable in the link state that
 /// `choose_link_state` returns for the time since this call.
@@ -61,6 +61,7 @@ pub(crate) async fn end_orphaned_ranks(node: Arc<JobNode>) {
     loop {
         interval.tick().await;
         node.registry.remove_expired_entries();
+        node.retained_ranks.remove_expired_ranks();
         node.cache.remove_expired_values();
         let hosts = node.registry.list_dependencies(PROBE_INTERVAL);
         join_all(
@@ -87,7 +88,7 @@ async fn probe_host(node: &Arc<JobNode>, host: NodeId, dependencies: Vec<Depende
             let Dependency { job, rank, peer } = dependency;
             tracing::debug!(?job, ?rank, ?peer, ?state, "ending an orphaned rank");
             report_failure(node, job, Failure::DISCONNECTED);
-            node.registry.abort_rank(job, rank, false);
+            node.registry.end_rank(job, rank, RankEnd::interrupt(false));
         }
     }
 }

@@ -18,6 +18,11 @@ impl CostClass {
     const UNIT_SECONDS: f64 = 1e-4;
     const CLASSES_PER_DOUBLING: f64 = 8.0;
 
+    /// Whether a job of this cost hardly delays the others.
+    pub fn is_cheap(self) -> bool {
+        self <= Self::from_seconds(0.1)
+    }
+
     pub fn from_seconds(seconds: f64) -> Self {
         let class = (seconds / Self::UNIT_SECONDS).log2() * Self::CLASSES_PER_DOUBLING;
         Self((class.round() as u8).max(1))

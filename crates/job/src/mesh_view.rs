@@ -13,6 +13,11 @@ use crate::JobNode;
 /// Pairs of a home and the replica candidate that runs its rank.
 pub type ReplicaHosts = Vec<(NodeId, NodeId)>;
 
+/// Returns the node on which `rank` runs.
+pub(crate) fn find_host(hosts: &[(NodeId, NodeId)], rank: NodeId) -> NodeId {
+    hosts.iter().find(|(home, _)| *home == rank).map_or(rank, |(_, host)| *host)
+}
+
 pub struct MeshView {
     /// The live links, and a virtual link from each unreachable hosted home to its host.
     pub graph: Graph,

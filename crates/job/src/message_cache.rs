@@ -24,11 +24,11 @@ struct CachedPayload {
 pub(crate) struct MessageCache(pub Arc<ContentCache>);
 
 impl MessageCache {
-    /// Records that `payload` goes to `host`. Returns its digest if `host` probably has it.
-    pub(crate) fn record_sent_payload(&self, payload: &Bytes, host: NodeId) -> Option<Digest> {
+    /// Records that `payload` goes to `host`. Returns its digest, and whether `host` probably has it.
+    pub(crate) fn record_sent_payload(&self, payload: &Bytes, host: NodeId) -> (Digest, bool) {
         let (digest, cached) = self.open_payload(payload);
-        let send_time = cached.send_times.lock().insert(host, Instant::now())?;
-        (send_time.elapsed() < RETENTION).then_some(digest)
+        let send_time = cached.send_times.lock().insert(host, Instant::now());
+        (digest, send_time.is_some_and(|time| time.elapsed() < RETENTION))
     }
 
     pub(crate) fn record_received_payload(&self, payload: &Bytes) {

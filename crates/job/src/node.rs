@@ -22,6 +22,7 @@ use crate::pin_schedule::PinTime;
 use crate::program_cache::ProgramCache;
 use crate::registry::Registry;
 use crate::requests::handle_request;
+use crate::retained::RetainedRanks;
 use crate::retry_queue::RetryQueue;
 use crate::{JobIdGenerator, JobResult, LoadRecorder, MeshViewCache, Program, Rank};
 
@@ -59,6 +60,7 @@ pub struct JobNode {
     pub(crate) load: Arc<dyn LoadRecorder>,
     pub(crate) messages: MessageCache,
     pub(crate) registry: Registry,
+    pub(crate) retained_ranks: RetainedRanks,
     pub(crate) pin_time: PinTime,
     pub(crate) retries: RetryQueue,
     pub(crate) programs: ProgramCache,
@@ -89,6 +91,7 @@ impl JobNode {
             job_ids: JobIdGenerator::new(id, mix_bits(config.seed)),
             mesh_views: MeshViewCache::default(),
             registry: Registry::default(),
+            retained_ranks: RetainedRanks::default(),
             pin_time: PinTime::default(),
             retries: RetryQueue::default(),
             programs: ProgramCache::new(cache.clone()),

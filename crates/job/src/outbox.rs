@@ -6,13 +6,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cutwise_collective::{Message, Outbox};
-use cutwise_runtime::encode_message;
 use cutwise_topology::Topology;
-use cutwise_transport::{MIN_DETOUR_BACKLOG_BYTES, Mesh, Service};
+use cutwise_transport::MIN_DETOUR_BACKLOG_BYTES;
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 
 use crate::dispatch::{convert_send_error, report_failure};
+use crate::registry::RankEnd;
 use crate::wire::{Body, Envelope, Header};
 use crate::{JobId, JobNode};
 
@@ -62,9 +62,10 @@ impl MeshOutbox {
         self.send_body(child, true, body);
     }
 
-    pub fn send_abort(&self, child: NodeId, may_unfence: bool) {
+    pub fn send_abort(&self, child: NodeId, end: RankEnd) {
+        let RankEnd { may_unfence, may_resume, .. } = end;
         self.has_failed.store(true, Relaxed);
-        self.send_body(child, true, Body::Abort { may_unfence });
+        self.send_body(child, true, Body::Abort { may_unfence, may_resume });
     }
 
     fn create_data_body(&self, destination: NodeId, mut message: Message) -> Body {
@@ -84,23 +85,20 @@ impl MeshOutbox {
         if sent_bytes <= UNCACHED_BYTES {
             return Body::Data(message);
         }
-        let Some(digest) = self.node.messages.record_sent_payload(&message.payload, host) else {
+        let (digest, was_sent) = self.node.messages.record_sent_payload(&message.payload, host);
+        // The receiver may have the payload from an earlier host, or for its own rank.
+        let is_moved =
+            self.header.is_resumption() && (message.source, destination) != (self.node.id, host);
+        if !was_sent && !is_moved {
             return Body::CacheableData(message);
-        };
+        }
         message.payload = digest.to_vec().into();
         Body::UnchangedData(message)
     }
 
     fn send_body(&self, destination: NodeId, is_control: bool, body: Body) {
-        let send = match &body {
-            Body::Data(message) | Body::CacheableData(message) if message.is_multipath => {
-                Mesh::send_multipath
-            }
-            _ => Mesh::send,
-        };
         let (host, class) = (self.header.get_host(destination), self.job.get_class(is_control));
-        let payload = encode_message(&Envelope { destination, body });
-        if let Err(error) = send(&self.node.mesh, host, Service::COLLECTIVE, class, payload)
+        if let Err(error) = (Envelope { destination, body }).send(&self.node.mesh, host, class)
             && !self.has_failed.swap(true, Relaxed)
         {
             report_failure(&self.node, self.job, convert_send_error(error));

@@ -1,5 +1,6 @@
 //! The life of one rank of a job.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::pin::pin;
@@ -14,14 +15,14 @@ use cutwise_operators::{LocalContext, Relation};
 use cutwise_runtime::trace::{
     MessageKey, record_answer, record_pin, record_receive, record_send, update_log,
 };
-use cutwise_runtime::{Stopwatch, catch_panic, run_compute};
+use cutwise_runtime::{Digest, Stopwatch, catch_panic, run_compute};
 use cutwise_topology::Tree;
 use cutwise_trace::RankRecord;
 use cutwise_types::{NodeId, NodeSet, SqlState};
 use futures::TryFutureExt;
 use futures::future::maybe_done;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 
 use crate::dispatch::report_failure;
 use crate::liveness::wait_for_lost_host;
@@ -30,6 +31,7 @@ use crate::pins::{CountedFence, PinConfirmation, PinReport, PinRound};
 use crate::program_cache::NewDictionary;
 use crate::registry::RankEnd;
 use crate::requests::JobRequest;
+use crate::retained::{RetainedPin, RetainedRank};
 use crate::wire::Header;
 use crate::{
     CostClass, Failure, Fault, JobId, JobNode, JobResult, RankLoad, SnapshotOverlay, Stale,
@@ -50,6 +52,9 @@ pub struct Rank {
     /// False on a relay, and if the snapshot includes uncommitted writes. Then nothing that is
     /// derived from it is worth keeping.
     pub is_snapshot_committed: bool,
+    /// Whether an earlier job has run the same program on the same snapshot.
+    pub is_resumption: bool,
+    retained: Option<Arc<RetainedRank>>,
     /// Only on the coordinator.
     events: Option<mpsc::UnboundedSender<RootEvent>>,
 }
@@ -109,6 +114,24 @@ impl Rank {
         if self.events.is_some() { Err(failure) } else { std::future::pending().await }
     }
 
+    /// Keeps the unfinished `work` for the job's next generation if a fault has ended this one, and
+    /// otherwise drops it.
+    pub fn suspend_work(&self, work: impl Any + Send) {
+        if let Some(retained) = &self.retained {
+            retained.suspend_work(Box::new(work));
+        }
+    }
+
+    /// Returns work that an earlier generation has suspended. It read the same snapshot.
+    pub fn take_suspended_work<T: Any>(&self, is_match: impl Fn(&T) -> bool) -> Option<T> {
+        self.retained.as_ref()?.take_suspended_work(is_match)
+    }
+
+    /// Returns a payload that this node has lately sent or received in any job.
+    pub fn find_cached_payload(&self, digest: &Digest) -> Option<Bytes> {
+        self.node.messages.find_payload(digest)
+    }
+
     pub(crate) fn emit_event(&self, event: RootEvent) {
         if let Some(events) = &self.events {
             if matches!(event, RootEvent::Pinned { .. } | RootEvent::Answered { .. }) {
@@ -135,6 +158,8 @@ struct RankTask {
     /// The outbox and the children, once the header has been forwarded to them.
     started_children: Mutex<Option<(Arc<MeshOutbox>, Vec<NodeId>)>>,
     confirmation: PinConfirmation,
+    /// `None` if no job can resume this one.
+    retained: Option<Arc<RetainedRank>>,
     record: Arc<RankRecord>,
     load: Box<dyn RankLoad>,
 }
@@ -166,6 +191,8 @@ pub(crate) fn start_rank(
         node: node.clone(),
         job,
         rank,
+        retained: (header.get_generation(job))
+            .map(|generation| node.retained_ranks.open_rank(generation.snapshot, rank)),
         header,
         started_children: Mutex::default(),
         confirmation: PinConfirmation::default(),
@@ -174,28 +201,35 @@ pub(crate) fn start_rank(
     };
     let link_state_version = node.mesh.get_link_state().get_version();
     node.spawn_task(async move {
-        let run = async {
+        let mut run = Box::pin(async {
             let recorder = task.record.recorder.clone();
             let run = recorder.record_future(task.run(mailbox, logical_time, root));
             let result =
                 catch_panic(job.get_priority().create_compute_owner().enclose_future(run)).await;
             let result = result.unwrap_or_else(|error| Err(error.into()));
-            result.map_err(|failure| report_failure(&task.node, job, failure)).is_ok()
-        };
+            result.inspect_err(|failure| report_failure(&task.node, job, failure.clone()))
+        });
         let parent_hosts = NodeSet::from_iter(parent_host);
         let get_link_state = |_| task.node.mesh.get_link_state();
-        let is_complete = tokio::select! {
+        let (is_complete, may_resume) = tokio::select! {
             biased;
-            () = abort.cancelled() => false,
-            outcome = tokio::time::timeout(timeout, run) => outcome.unwrap_or(false),
+            () = abort.cancelled() => (false, false),
+            outcome = tokio::time::timeout(timeout, &mut run) => {
+                (outcome == Ok(Ok(())), outcome == Ok(Err(Failure::DISCONNECTED)))
+            }
             _ = wait_for_lost_host(&task.node, &parent_hosts, get_link_state) => {
                 report_failure(&task.node, job, Failure::DISCONNECTED);
-                false
+                (false, true)
             }
         };
+        let may_unfence = !task.confirmation.is_awaiting_release();
+        let end = RankEnd { is_complete, may_unfence, may_resume };
+        let end = task.node.registry.end_rank(job, rank, end);
+        if let Some(retained) = &task.retained {
+            retained.end_generation(job, end.may_resume);
+        }
+        drop(run);
         task.node.traces.close_record(&task.record, is_complete);
-        let end = RankEnd { is_complete, may_unfence: !task.confirmation.is_awaiting_release() };
-        let may_unfence = task.node.registry.end_rank(job, rank, end);
         if is_own_rank {
             // The flood of a fault precedes the aborts that it causes.
             let has_mesh_changed =
@@ -203,7 +237,7 @@ pub(crate) fn start_rank(
             task.node.retries.record_end(job, !is_complete && has_mesh_changed);
         }
         if !is_complete {
-            task.abort_subtree(may_unfence);
+            task.abort_subtree(end);
         }
     });
 }
@@ -223,6 +257,7 @@ impl RankTask {
         }
         let control_tree = Tree::decode(&header.control_tree, &catalog.topology)?;
         let outbox = self.forward_header(&catalog, &control_tree, logical_time);
+        let _run_guard = self.begin_generation(&control_tree).await?;
         let communicator = Communicator::new(self.rank, outbox, mailbox);
         communicator.advance_clock(logical_time);
 
@@ -242,6 +277,8 @@ impl RankTask {
             homes: header.homes.clone(),
             local,
             is_snapshot_committed: false,
+            is_resumption: header.is_resumption(),
+            retained: self.retained.clone(),
             events,
         };
         let mut round = PinRound::new(communicator.open_channel(PIN_CHANNEL), &rank.control_tree);
@@ -283,6 +320,17 @@ impl RankTask {
         let confirm_pins = self.confirmation.confirm_pins(&rank, round, report, fence);
         let confirm_pins = confirm_pins.inspect_ok(|()| self.load.record_release());
         tokio::try_join!(biased; confirm_pins, complete_program).map(drop)
+    }
+
+    async fn begin_generation(&self, tree: &Tree) -> JobResult<Option<OwnedMutexGuard<()>>> {
+        let Self { node, job, rank, header, retained, .. } = self;
+        let Some((retained, generation)) = retained.as_ref().zip(header.get_generation(*job))
+        else {
+            return Ok(None);
+        };
+        let children = tree.list_children(*rank).into_iter();
+        let children = children.map(|child| (child, header.get_host(child))).collect();
+        retained.begin_generation(node, (*job, *rank), generation.number, children).await.map(Some)
     }
 
     fn forward_header(
@@ -335,25 +383,19 @@ impl RankTask {
                 None,
             ));
         }
-        let pin = record_pin(node.store.pin(self.rank, &header.tables, lease)).await;
-        let pin = pin.map_err(|error| {
-            if error.state == SqlState::UNAVAILABLE {
-                Failure::from(Fault::Unreadable(self.rank))
-            } else {
-                error.into()
-            }
-        })?;
+        let (pin, fence) = record_pin(self.obtain_pin(lease)).await?;
         let (mut tables, mut row_summaries) = (BTreeMap::new(), BTreeMap::new());
-        for (table, mut snapshot) in pin.snapshots {
+        for (table, mut snapshot) in pin.tables {
             if header.summarizes_rows
                 && let Some(summary) = crate::RowSummary::from_snapshot(&snapshot)
             {
                 row_summaries.insert((table, self.rank), summary);
             }
             if let Some(apply_overlay) = overlay.clone() {
-                snapshot = run_compute(move || apply_overlay(table, snapshot)).await?;
+                let apply = move || apply_overlay(table, Arc::unwrap_or_clone(snapshot));
+                snapshot = Arc::new(run_compute(apply).await?);
             }
-            tables.insert(table, Arc::new(snapshot));
+            tables.insert(table, snapshot);
         }
         let report = PinReport {
             pin_count: 1,
@@ -361,25 +403,45 @@ impl RankTask {
             catalog_version: node.catalog.get_snapshot().version,
             row_counts: header.tables.iter().map(|table| tables[table].count_live_rows()).collect(),
             replica_reads: Vec::from_iter(
-                (self.rank != node.id).then_some((self.rank, pin.time_since_home_contact)),
+                (self.rank != node.id)
+                    .then(|| (self.rank, node.store.get_time_since_home_contact(self.rank))),
             ),
         };
         update_log(|log, _| log.pinned_row_count = report.row_counts.iter().sum());
         rank.local.tables = tables;
         rank.is_snapshot_committed = overlay.is_none();
-        Ok((
-            report,
-            Some(CountedFence { _fence: pin.fence, _token: node.fence_token.clone(), lease }),
-        ))
+        Ok((report, fence))
     }
 
-    fn abort_subtree(&self, may_unfence: bool) {
-        if !may_unfence {
+    async fn obtain_pin(
+        &self,
+        lease: Option<Duration>,
+    ) -> JobResult<(RetainedPin, Option<CountedFence>)> {
+        let Self { node, header, retained, .. } = self;
+        if header.is_resumption() {
+            let pin = retained.as_ref().and_then(|retained| retained.get_pin());
+            return Ok((pin.ok_or(Fault::SnapshotLost)?, None));
+        }
+        let pin = node.store.pin(self.rank, &header.tables, lease).await.map_err(|error| {
+            if error.state == SqlState::UNAVAILABLE {
+                Failure::from(Fault::Unreadable(self.rank))
+            } else {
+                error.into()
+            }
+        })?;
+        let fence = CountedFence { _fence: pin.fence, _token: node.fence_token.clone(), lease };
+        let pin = RetainedPin::new(pin.position, pin.snapshots);
+        retained.iter().for_each(|retained| retained.set_pin(pin.clone()));
+        Ok((pin, Some(fence)))
+    }
+
+    fn abort_subtree(&self, end: RankEnd) {
+        if !end.may_unfence {
             self.confirmation.retain_fence(&self.node, self.job);
         }
         self.node.mesh.cancel_flow(self.job.to_flow());
         if let Some((outbox, children)) = self.started_children.lock().take() {
-            children.into_iter().for_each(|child| outbox.send_abort(child, may_unfence));
+            children.into_iter().for_each(|child| outbox.send_abort(child, end));
         }
     }
 }

@@ -31,6 +31,8 @@ type RankKey = (JobId, NodeId);
 pub(crate) struct Registry {
     ranks: Mutex<Ranks>,
     coordinated_jobs: Mutex<BTreeMap<JobId, oneshot::Sender<Failure>>>,
+    /// The jobs whose failure this node has reported or is reporting, and since when.
+    reported_jobs: Mutex<BTreeMap<JobId, Instant>>,
 }
 
 /// Invariant: no key is in both maps.
@@ -64,6 +66,18 @@ pub(crate) struct RankEnd {
     pub is_complete: bool,
     /// Whether every rank has pinned, or the coordinator can no longer accept the pins.
     pub may_unfence: bool,
+    /// Whether a fault has ended the rank, so that a later generation may continue its work.
+    pub may_resume: bool,
+}
+
+impl RankEnd {
+    pub fn abort(may_unfence: bool) -> Self {
+        Self { is_complete: false, may_unfence, may_resume: false }
+    }
+
+    pub fn interrupt(may_unfence: bool) -> Self {
+        Self { may_resume: true, ..Self::abort(may_unfence) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -145,13 +159,9 @@ impl Registry {
         }
     }
 
-    pub fn abort_rank(&self, job: JobId, rank: NodeId, may_unfence: bool) {
-        self.end_rank(job, rank, RankEnd { is_complete: false, may_unfence });
-    }
-
     /// Stops the rank if it is running, and drops its messages from now on.
-    /// Returns whether this or an earlier call had `may_unfence`.
-    pub fn end_rank(&self, job: JobId, rank: NodeId, end: RankEnd) -> bool {
+    /// Returns the first `end`, with `may_unfence` if any call had that.
+    pub fn end_rank(&self, job: JobId, rank: NodeId, end: RankEnd) -> RankEnd {
         let mut ranks = self.ranks.lock();
         let mut retention = MIN_ENDED_RETENTION;
         if let Some(ActiveRank { abort: Some(abort), timeout, .. }) =
@@ -163,7 +173,7 @@ impl Registry {
         let (recorded, _) =
             ranks.ended.entry((job, rank)).or_insert((end, Instant::now() + retention));
         recorded.may_unfence |= end.may_unfence;
-        recorded.may_unfence
+        *recorded
     }
 
     /// Returns, by the peer's host, the dependencies of the ranks that are at least `min_age` old.
@@ -211,6 +221,17 @@ impl Registry {
         let now = Instant::now();
         self.ranks.lock().ended.retain(|_, (_, expiry_time)| now < *expiry_time);
         self.coordinated_jobs.lock().retain(|_, sender| !sender.is_closed());
+        self.reported_jobs.lock().retain(|_, time| now < *time + MIN_ENDED_RETENTION);
+    }
+
+    /// Returns false if this node has already begun to report a failure of `job`.
+    pub fn begin_report(&self, job: JobId) -> bool {
+        self.reported_jobs.lock().insert(job, Instant::now()).is_none()
+    }
+
+    /// Records that the coordinator has not confirmed the reports of `jobs`.
+    pub fn cancel_reports(&self, jobs: &[JobId]) {
+        self.reported_jobs.lock().retain(|job, _| !jobs.contains(job));
     }
 
     /// Returns a receiver of the first failure that is reported for `job`.

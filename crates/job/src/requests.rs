@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_runtime::{Digest, encode_message};
 use cutwise_transport::{Class, Request, Service};
-use cutwise_types::{NodeId, TableId};
+use cutwise_types::{NodeId, Position, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::retained::retain_version;
 use crate::{Failure, JobId, JobNode};
 
 #[derive(Serialize, Deserialize)]
@@ -18,6 +19,10 @@ pub(crate) enum JobRequest {
     ProbeFragment { home: NodeId, tables: Vec<TableId> },
     /// The reply has a `RankState` for each rank.
     ProbeRanks(Vec<(JobId, NodeId)>),
+    /// Makes the receiver pin its copy of the fragment of `rank` at `position`. The reply is `()`.
+    RetainVersion { snapshot: JobId, rank: NodeId, position: Position, tables: Vec<TableId> },
+    /// The reply is that of `RetainedRanks::count_competing_rows`.
+    ProbeRetainedPin { snapshot: JobId, rank: NodeId },
     /// The reply is `Option<Bytes>`.
     FetchDictionary(Digest),
 }
@@ -28,9 +33,7 @@ impl Request for JobRequest {
     fn get_class(&self) -> Class {
         match self {
             Self::FetchDictionary(_) => Class::Write,
-            Self::ReportFailure { .. } | Self::ProbeFragment { .. } | Self::ProbeRanks(_) => {
-                Class::Control
-            }
+            _ => Class::Control,
         }
     }
 }
@@ -45,6 +48,13 @@ pub(crate) async fn handle_request(node: Arc<JobNode>, request: JobRequest) -> B
             encode_message(&node.store.pin(home, &tables, None).await.is_ok())
         }
         JobRequest::ProbeRanks(ranks) => encode_message(&node.registry.get_rank_states(&ranks)),
+        JobRequest::RetainVersion { snapshot, rank, position, tables } => {
+            retain_version(&node, (snapshot, rank), position, &tables).await;
+            Bytes::new()
+        }
+        JobRequest::ProbeRetainedPin { snapshot, rank } => {
+            encode_message(&node.retained_ranks.count_competing_rows(snapshot, rank))
+        }
         JobRequest::FetchDictionary(digest) => {
             encode_message(&node.programs.find_dictionary(digest))
         }

@@ -4,17 +4,16 @@ use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_types::{NodeSet, Result, TableId};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::coordinator::run_job;
+use crate::coordinator::{JobAttempt, run_job};
+use crate::resumption::RetainedSnapshot;
 use crate::retry::{FailedAttempt, RetryState, decide_retry};
 use crate::{
-    CostClass, Failure, Feedback, Job, JobId, JobNode, JobOutput, JobResult, Priority,
+    CostClass, Failure, Fault, Feedback, Job, JobId, JobNode, JobOutput, JobResult, Priority,
     ReplicaHosts, RetryLimits, Stale,
 };
-
-/// A job of this cost hardly delays the others, so it does not wait behind them for a retry slot.
-const MAX_UNQUEUED_SECONDS: f64 = 0.1;
 
 pub struct Retrier<F = ()> {
     feedback: F,
@@ -29,6 +28,10 @@ pub struct Retrier<F = ()> {
     latest_job: Option<JobId>,
     /// That of the latest job.
     cost: CostClass,
+    /// That of the latest job, while another may resume it.
+    snapshot: Arc<Mutex<Option<RetainedSnapshot>>>,
+    /// Whether the current attempt resumes `snapshot`.
+    is_resuming: bool,
 }
 
 impl<F: Feedback> Retrier<F> {
@@ -46,6 +49,8 @@ impl<F: Feedback> Retrier<F> {
             has_started_job,
             latest_job: None,
             cost: CostClass::default(),
+            snapshot: Arc::default(),
+            is_resuming: false,
         }
     }
 
@@ -66,9 +71,26 @@ impl<F: Feedback> Retrier<F> {
         homes: &NodeSet,
         tables: &[TableId],
     ) -> (ReplicaHosts, NodeSet) {
-        self.start_time = Instant::now();
-        self.link_state_version = self.node.mesh.get_link_state().get_version();
+        self.start_attempt();
         self.state.choose_hosts(&self.node, catalog, homes, tables).await
+    }
+
+    /// Starts an attempt that resumes the latest job on its snapshot, and returns its hosts. The
+    /// next job must have that one's tree, homes and tables. Returns `None` if that is impossible.
+    pub async fn choose_resuming_hosts(
+        &mut self,
+        catalog: &CatalogSnapshot,
+    ) -> Option<ReplicaHosts> {
+        let snapshot = self.snapshot.lock().clone()?;
+        self.start_attempt();
+        let hosts = snapshot.choose_hosts(&self.node, catalog).await;
+        self.is_resuming = hosts.is_some();
+        hosts
+    }
+
+    fn start_attempt(&mut self) {
+        (self.start_time, self.is_resuming) = (Instant::now(), false);
+        self.link_state_version = self.node.mesh.get_link_state().get_version();
     }
 
     /// Dropping the future aborts `job` on every rank.
@@ -78,8 +100,13 @@ impl<F: Feedback> Retrier<F> {
     ) -> impl Future<Output = JobResult<JobOutput>> + use<'a, F> {
         (self.has_started_job, self.cost) = (true, job.cost);
         let id = *self.latest_job.insert(self.node.job_ids.generate_id(self.priority));
-        let (node, pins_first) = (self.node.clone(), self.state.has_lease_expired);
-        async move { run_job(&node, job, id, pins_first).await }
+        if !self.is_resuming {
+            self.snapshot = Arc::default();
+        }
+        let pins_first = self.state.has_lease_expired && !self.is_resuming;
+        let attempt = JobAttempt { id, pins_first, snapshot: self.snapshot.clone() };
+        let node = self.node.clone();
+        async move { run_job(&node, job, attempt).await }
     }
 
     /// Returns the flow of the latest [`Self::run_job`], which names its trace.
@@ -96,6 +123,9 @@ impl<F: Feedback> Retrier<F> {
     /// or the index that the caller must refresh first.
     pub async fn prepare_retry(&mut self, mut failure: Failure) -> Result<Option<Stale>> {
         let node = &self.node;
+        if !matches!(failure, Failure::Fault(Fault::Disconnected | Fault::Unavailable(_))) {
+            self.snapshot = Arc::default();
+        }
         loop {
             tracing::debug!(priority = ?self.priority, ?failure, "an attempt failed");
             let attempt = FailedAttempt {
@@ -110,7 +140,8 @@ impl<F: Feedback> Retrier<F> {
             if !retry.delay.is_zero() {
                 tokio::time::sleep(retry.delay).await;
             }
-            if retry.is_queued && self.cost > CostClass::from_seconds(MAX_UNQUEUED_SECONDS) {
+            // A job that resumes another repeats little work.
+            if retry.is_queued && !self.cost.is_cheap() && self.snapshot.lock().is_none() {
                 node.retries.wait_for_slot(self.priority).await;
             }
             match retry.refresh {

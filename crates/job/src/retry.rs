@@ -107,7 +107,7 @@ pub(crate) fn decide_retry(
             is_delayed = true;
         }
         Failure::Stale(stale) => refresh = Some(stale),
-        Failure::Oversize { .. } | Failure::Superseded => {}
+        Failure::Oversize { .. } | Failure::Superseded | Failure::Fault(Fault::SnapshotLost) => {}
     }
     state.failure_count += 1;
     if state.failure_count >= limits.max_attempt_count {

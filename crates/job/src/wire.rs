@@ -2,19 +2,33 @@
 
 use bytes::Bytes;
 use cutwise_collective::Message;
-use cutwise_transport::ProcessId;
-use cutwise_types::{NodeId, NodeSet, TableId};
+use cutwise_runtime::encode_message;
+use cutwise_transport::{Class, Mesh, ProcessId, Service};
+use cutwise_types::{NodeId, NodeSet, Result, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::CostClass;
-use crate::mesh_view::ReplicaHosts;
+use crate::mesh_view::{ReplicaHosts, find_host};
 use crate::pin_schedule::PinSchedule;
+use crate::retained::{Announcement, Generation};
+use crate::{CostClass, JobId};
 
 /// Travels in the flow of its job, and may arrive more than once.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
     pub destination: NodeId,
     pub body: Body,
+}
+
+impl Envelope {
+    pub fn send(&self, mesh: &Mesh, host: NodeId, class: Class) -> Result<()> {
+        let send = match &self.body {
+            Body::Data(message) | Body::CacheableData(message) if message.is_multipath => {
+                Mesh::send_multipath
+            }
+            _ => Mesh::send,
+        };
+        send(mesh, host, Service::COLLECTIVE, class, encode_message(self))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +44,12 @@ pub(crate) enum Body {
     /// `may_unfence` if every rank has pinned, or the coordinator can no longer accept the pins.
     Abort {
         may_unfence: bool,
+        /// Whether a later generation may need the rank's running computations.
+        may_resume: bool,
+    },
+    /// The job runs for long, so the subtree retains its pins. Has an effect on a finished rank too.
+    Retain {
+        announcement: Announcement,
     },
     /// As `Data`, and the receiver keeps the payload.
     CacheableData(Message),
@@ -49,12 +69,11 @@ pub(crate) struct Header {
     /// The ranks that pin `tables`. The other members of the tree only relay.
     pub homes: NodeSet,
     pub tables: Vec<TableId>,
+    pub pin_source: PinSource,
     /// `None` if the ranks need not fence.
     pub pin_schedule: Option<PinSchedule>,
     /// A rank that has not finished by then stops, which bounds the life of an orphan.
     pub timeout_seconds: u32,
-    /// Whether the job is the first attempt of a query, which admission control counts.
-    pub is_new_query: bool,
     /// Whether a rank sends a digest in place of a payload that the receiver has.
     pub caches_messages: bool,
     /// Whether each rank reports a summary of its pinned rows.
@@ -62,10 +81,31 @@ pub(crate) struct Header {
     pub cost: CostClass,
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum PinSource {
+    New,
+    /// As `New`, and later generations may use the pins.
+    NewRetained,
+    Retained(Generation),
+}
+
 impl Header {
+    /// Returns `None` if no job can resume `job`, which has this header.
+    pub fn get_generation(&self, job: JobId) -> Option<Generation> {
+        match self.pin_source {
+            PinSource::New => None,
+            PinSource::NewRetained => Some(Generation { snapshot: job, number: 0 }),
+            PinSource::Retained(generation) => Some(generation),
+        }
+    }
+
+    pub fn is_resumption(&self) -> bool {
+        matches!(self.pin_source, PinSource::Retained(_))
+    }
+
     /// Returns the node on which `rank` runs.
     pub fn get_host(&self, rank: NodeId) -> NodeId {
-        self.hosts.iter().find(|(home, _)| *home == rank).map_or(rank, |(_, host)| *host)
+        find_host(&self.hosts, rank)
     }
 }
 

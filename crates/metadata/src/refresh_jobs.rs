@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_holders::{HashRange, choose_build_trees};
-use cutwise_job::{Failure, Job, JobResult, Program, ProgramKind, Retrier, RetryLimits, Stale};
+use cutwise_job::{
+    Failure, Job, JobResult, Program, ProgramKind, Resumption, Retrier, RetryLimits, Stale,
+};
 use cutwise_runtime::encode_message;
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 use tokio::time::{Instant, sleep};
@@ -269,7 +271,7 @@ impl RefreshJobs<'_> {
             tables: tables.iter().map(|&table| (table, u64::MAX)).collect(),
             view_names: &[],
             is_fenced: false,
-            is_new_query: false,
+            resumption: Resumption::Never,
             caches_messages: true,
             summarizes_rows: false,
             cost: Default::default(),

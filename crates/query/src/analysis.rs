@@ -79,6 +79,7 @@ pub(crate) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery
         Some(Failure::Fault(Fault::Disconnected)) => "a link or a node failed".to_owned(),
         Some(Failure::Fault(Fault::Unreadable(_))) => "a fragment could not be pinned".to_owned(),
         Some(Failure::Fault(Fault::LeaseExpired)) => "the lease of the fences expired".to_owned(),
+        Some(Failure::Fault(Fault::SnapshotLost)) => "a node had lost the snapshot".to_owned(),
         Some(Failure::Stale(Stale::Catalog(_))) => "the catalog was stale".to_owned(),
         Some(Failure::Stale(Stale::Dictionary)) => {
             "a node could not decompress the plan".to_owned()

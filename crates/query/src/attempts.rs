@@ -5,14 +5,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_catalog::CatalogSnapshot;
 use cutwise_execution::{
     CacheMode, QueryProgram, SizeCheck, SizeLog, compute_shape, needs_central_tree,
 };
 use cutwise_job::{
     CostClass, Failure, Fault, Job, JobNode, JobResult, MeshView, Priority, Program, ProgramKind,
-    ReplicaHosts, Retrier, RetryLimits, Stale,
+    ReplicaHosts, Resumption, Retrier, RetryLimits, Stale,
 };
-use cutwise_metadata::{Metadata, MetadataKey, NamedIndex, Version};
+use cutwise_metadata::{Metadata, MetadataKey, Version};
 use cutwise_planner::PlannedQuery;
 use cutwise_topology::{Route, Tree};
 use cutwise_trace::{QueryRecorder, Step};
@@ -65,8 +66,8 @@ pub(crate) struct QueryRun<'a> {
     pub(crate) join_deadline: JoinDeadline,
     query_log: &'a QueryLog,
     priority: Priority,
-    /// The holder indexes of the latest job.
-    named_indexes: Vec<NamedIndex>,
+    /// That of the latest job.
+    latest_attempt: Option<PlannedAttempt>,
     pub(crate) attempt_count: u32,
 }
 
@@ -140,7 +141,7 @@ impl<'a> QueryRun<'a> {
             join_deadline: JoinDeadline::default(),
             query_log: &executor.query_log,
             priority,
-            named_indexes: Vec::new(),
+            latest_attempt: None,
             attempt_count: 0,
         }
     }
@@ -231,22 +232,25 @@ impl<'a> QueryRun<'a> {
         let catalog = self.node.catalog.get_snapshot();
         check_binding(self.request, &catalog, &self.tables)?;
         let start_time = Instant::now();
-        let (hosts, unavailable_homes) =
-            self.retrier.choose_hosts(&catalog, &self.homes, &self.tables).await;
-        self.request.unavailable_homes.send_replace(unavailable_homes.clone());
-        if !unavailable_homes.is_empty() {
-            let (plan, timeout) = (&self.request.plan, self.request.options.unavailable_timeout);
-            let mut error = create_unavailable_error(plan, &catalog, &unavailable_homes, timeout);
-            error.message += &self.node.store.format_recovery_hint(&unavailable_homes);
-            return Err(Fault::Unavailable(error).into());
-        }
-        self.hosts.clone_from(&hosts);
+        let resuming_hosts = self.retrier.choose_resuming_hosts(&catalog).await;
+        let resumed_attempt = self.latest_attempt.clone().filter(|_| resuming_hosts.is_some());
+        let is_resumption = resumed_attempt.is_some();
+        self.hosts = match resuming_hosts {
+            Some(hosts) => hosts,
+            None => self.choose_hosts(&catalog).await?,
+        };
+        self.request.unavailable_homes.send_replace(NodeSet::new());
         let (topology, has_started) = (catalog.topology.clone(), self.attempt_count > 0);
-        let name = topology.get_name(self.node.id);
-        let name_node = |error: Error| error.add_context(format_args!("node {name} is overloaded"));
+        let node_name = topology.get_name(self.node.id);
+        let name_node =
+            |error: Error| error.add_context(format_args!("node {node_name} is overloaded"));
         let permit = self.admission.reserve_slot(self.priority.get_share(), has_started);
         let mut permit = permit.map_err(name_node)?;
-        let attempt = self.plan_attempt(catalog, hosts, mode, stale_index).await?;
+        let hosts = self.hosts.clone();
+        let attempt = match resumed_attempt {
+            Some(attempt) => PlannedAttempt { hosts, ..attempt },
+            None => self.plan_attempt(catalog, hosts, mode, stale_index).await?,
+        };
         let is_skipped = match mode {
             Mode::Setup { max_seconds: f64::INFINITY, .. } => false,
             Mode::Setup { max_seconds, .. } => {
@@ -274,7 +278,7 @@ impl<'a> QueryRun<'a> {
         let cost = record_wait(&self.steps, "admission", admission).await.map_err(name_node)?;
         self.attempt_count += 1;
         let planning_time = start_time.elapsed();
-        self.named_indexes.clone_from(&attempt.indexes);
+        self.latest_attempt = Some(attempt.clone());
         let job = self.build_job(&attempt, mode, cost).await?;
         let corrections = self.known_sizes.lock().as_ref().map(|sizes| sizes.corrections.clone());
         let started = StartedAttempt {
@@ -285,8 +289,10 @@ impl<'a> QueryRun<'a> {
         let setup_policy = self.choose_setup_policy(mode);
         self.join_deadline.expire();
         let (link_state, run_job) = (self.node.mesh.get_link_state(), self.retrier.run_job(job));
+        let suffix = if is_resumption { ", on the same snapshot" } else { "" };
+        let name = format!("Attempt {}{suffix}", self.attempt_count);
         let step = Step {
-            description: format!("Attempt {}: interrupted", self.attempt_count),
+            description: format!("{name}: interrupted"),
             flow: self.retrier.get_latest_flow(),
             is_attempt: true,
             ..Step::default()
@@ -295,7 +301,7 @@ impl<'a> QueryRun<'a> {
         let mut result = tokio::select! {
             biased;
             result = run_job => result,
-            planned = self.find_faster_plan(&attempt, &started, setup_policy) => {
+            planned = self.find_faster_plan(&attempt, &started, setup_policy), if !is_resumption => {
                 // Only `call_planner` decides that a refusal is final.
                 *self.next_plan.lock() =
                     planned.refusal.is_none().then(|| (planned, attempt.view.clone()));
@@ -315,7 +321,7 @@ impl<'a> QueryRun<'a> {
             *self.aborted_attempt.lock() = Some(started);
         }
         let outcome = describe_outcome(result.as_ref().err(), &attempt.planned);
-        self.steps.close_step(step_index, format!("Attempt {}: {outcome}", self.attempt_count));
+        self.steps.close_step(step_index, format!("{name}: {outcome}"));
         if let Err(failure) = &result {
             let suspects = find_suspects(failure, &link_state, &self.node.mesh.get_link_state());
             self.steps.update_step(step_index, |step| step.suspects = suspects);
@@ -348,6 +354,19 @@ impl<'a> QueryRun<'a> {
             row_summaries: output.row_summaries,
             planned: attempt.planned,
         })
+    }
+
+    async fn choose_hosts(&mut self, catalog: &CatalogSnapshot) -> JobResult<ReplicaHosts> {
+        let (hosts, unavailable_homes) =
+            self.retrier.choose_hosts(catalog, &self.homes, &self.tables).await;
+        if unavailable_homes.is_empty() {
+            return Ok(hosts);
+        }
+        self.request.unavailable_homes.send_replace(unavailable_homes.clone());
+        let (plan, timeout) = (&self.request.plan, self.request.options.unavailable_timeout);
+        let mut error = create_unavailable_error(plan, catalog, &unavailable_homes, timeout);
+        error.message += &self.node.store.format_recovery_hint(&unavailable_homes);
+        Err(Fault::Unavailable(error).into())
     }
 
     fn get_attempt_id(&self) -> u32 {
@@ -417,7 +436,10 @@ impl<'a> QueryRun<'a> {
                 .collect(),
             view_names: &self.request.view_names,
             is_fenced: !matches!(mode, Mode::Setup { .. }),
-            is_new_query: self.attempt_count == 1,
+            resumption: match options.forces_resumption && self.attempt_count == 1 {
+                true => Resumption::Forced,
+                false => Resumption::AfterFault,
+            },
             caches_messages: cache_mode != CacheMode::Off,
             summarizes_rows: options.summarizes_rows,
             cost,
@@ -446,7 +468,10 @@ impl<'a> QueryRun<'a> {
                 Some((metadata_key, version))
             }
             Stale::Epoch { index_position } | Stale::PendingKeys { index_position } => {
-                let index = self.named_indexes.get(index_position);
+                let index = self
+                    .latest_attempt
+                    .as_ref()
+                    .and_then(|attempt| attempt.indexes.get(index_position));
                 index.map(|index| {
                     (MetadataKey::Index(index.definition.clone()), Some(index.version))
                 })

@@ -70,6 +70,8 @@ pub struct QueryOptions {
     /// Treats every stage's output as too large to hold. Off because small outputs are cheaper to
     /// hold than to compute twice; tests turn it on to stream tiny tables (journal/stages.md).
     pub forces_streaming: bool,
+    /// See [`cutwise_job::Resumption::Forced`].
+    pub forces_resumption: bool,
     /// Whether to fill [`QueryOutput::row_summaries`].
     pub summarizes_rows: bool,
 }
@@ -83,6 +85,7 @@ impl Default for QueryOptions {
             cache_mode: CacheMode::On,
             forces_replanning: false,
             forces_streaming: false,
+            forces_resumption: false,
             summarizes_rows: false,
         }
     }

@@ -15,6 +15,7 @@ use crate::{Mode, QueryRun};
 /// A new index's statistics may change the plan, and the new plan may need another index.
 const MAX_PLANNING_COUNT: usize = 16;
 
+#[derive(Clone)]
 pub(crate) struct PlannedAttempt {
     pub catalog: Arc<CatalogSnapshot>,
     pub view: Arc<MeshView>,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::Plan;
 use cutwise_execution::{SizingProgram, SizingResult};
-use cutwise_job::{CostClass, Failure, Job, JobResult, Program, ProgramKind};
+use cutwise_job::{CostClass, Failure, Job, JobResult, Program, ProgramKind, Resumption};
 use cutwise_planner::{FilteredScan, PlannedQuery};
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_types::NodeSet;
@@ -105,7 +105,7 @@ impl QueryRun<'_> {
                 tables,
                 view_names: &[],
                 is_fenced: false,
-                is_new_query: false,
+                resumption: Resumption::Never,
                 caches_messages: false,
                 summarizes_rows: false,
                 // The query's own job counts toward admission, so this one must not.

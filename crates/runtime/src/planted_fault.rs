@@ -13,6 +13,7 @@ pub enum PlantedFault {
     UncheckedRegistration,
     LateJoin,
     TrustedLogCopy,
+    WrongVersion,
 }
 
 #[cfg(not(feature = "planted-faults"))]
@@ -31,7 +32,7 @@ mod selection {
     use super::PlantedFault;
 
     const VARIABLE_NAME: &str = "CUTWISE_PLANTED_FAULT";
-    const FAULT_NAMES: [(&str, PlantedFault); 8] = [
+    const FAULT_NAMES: [(&str, PlantedFault); 9] = [
         ("skipped-sync", PlantedFault::SkippedSync),
         ("duplicate-partial", PlantedFault::DuplicatePartial),
         ("dropped-partial", PlantedFault::DroppedPartial),
@@ -40,6 +41,7 @@ mod selection {
         ("unchecked-registration", PlantedFault::UncheckedRegistration),
         ("late-join", PlantedFault::LateJoin),
         ("trusted-log-copy", PlantedFault::TrustedLogCopy),
+        ("wrong-version", PlantedFault::WrongVersion),
     ];
 
     static PROCESS_FAULT: LazyLock<Option<PlantedFault>> = LazyLock::new(|| {

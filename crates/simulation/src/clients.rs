@@ -191,6 +191,9 @@ impl Clients {
         let start_time = self.record_time();
         let prefix = if is_local {
             "SET cutwise.scope = 'local'; "
+        } else if self.history.lock().queries.len().is_multiple_of(3) {
+            // No query is long enough to retain its snapshot by itself.
+            "SET cutwise.content_cache = 'all'; SET cutwise.eager_setup = on; SET cutwise.force_resumption = on; "
         } else if self.history.lock().queries.len().is_multiple_of(2) {
             // The tables are too small to repay a holder index or lookup slices in one query.
             "SET cutwise.content_cache = 'all'; SET cutwise.eager_setup = on; "

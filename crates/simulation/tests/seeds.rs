@@ -78,6 +78,7 @@ fn each_planted_fault_is_caught() {
         ("unchecked-registration", " --schedule=new-keys", "wrong answer"),
         ("late-join", " --schedule=shared-runs", "lacks acknowledged write"),
         ("trusted-log-copy", " --schedule=absent-node", "lacks acknowledged write"),
+        ("wrong-version", "", "not one snapshot"),
     ] {
         let catches_fault = |&seed: &u64| {
             run_simulation(&format!("--first-seed={seed}{options}"), Some(fault))

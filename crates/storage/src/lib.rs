@@ -41,6 +41,7 @@ pub use fragment::keys::{check_added_key, create_duplicate_key_error, find_rows_
 pub use home::absent_candidate::HandoverProof;
 #[cfg(feature = "testing")]
 pub use local::loader::read_watermark;
+pub use local::versions::VERSION_RETENTION;
 pub use pin::{Fence, Pin, compute_max_lease};
 pub use seeder::FragmentSeeder;
 pub use status::{CopyStatus, HandoverStatus, ReplicaStatus, TableStatus};

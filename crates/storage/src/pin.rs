@@ -54,8 +54,6 @@ pub struct Pin {
     /// Has every requested table.
     pub snapshots: BTreeMap<TableId, TableSnapshot>,
     pub position: Position,
-    /// `None` on the home, and on a candidate that has had no contact since it started.
-    pub time_since_home_contact: Option<Duration>,
     pub fence: Fence,
 }
 
@@ -81,7 +79,7 @@ impl Pin {
         {
             return Err(create_refusal(describe_joining_home(&fence.context, fence.copy.home)));
         }
-        Ok(Self { snapshots, position: fragment.position, time_since_home_contact: None, fence })
+        Ok(Self { snapshots, position: fragment.position, fence })
     }
 }
 

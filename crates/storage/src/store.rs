@@ -31,6 +31,7 @@ use crate::local::scrubber::{discard_corrupted_segments, run_scrubber};
 use crate::local::segment_files::SegmentFiles;
 use crate::local::state::{CopyState, Role};
 use crate::local::summarizer::run_summarizer;
+use crate::local::versions::expire_versions;
 use crate::read_lease::compute_revocation_delay;
 use crate::recovery_hint::format_recovery_hint;
 use crate::seal::record_seals;
@@ -466,6 +467,7 @@ impl Store {
             );
             context.spawn_task(publisher);
         } else {
+            context.spawn_task(expire_versions(copy.clone()));
             context.spawn_task(replica::run_candidate(context.clone(), copy.clone()));
         }
         copy

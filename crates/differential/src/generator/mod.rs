@@ -226,7 +226,12 @@ fn draw_settings(choices: &mut Choices) -> String {
     if choices.draw_boolean(15) {
         sql += &format!("; SET cutwise.{} = off", choices.draw_item(&SWITCHES));
     }
-    for setting in ["force_replanning = on", "force_streaming = on", "content_cache = 'all'"] {
+    for setting in [
+        "force_replanning = on",
+        "force_resumption = on",
+        "force_streaming = on",
+        "content_cache = 'all'",
+    ] {
         if choices.draw_boolean(30) {
             sql += &format!("; SET cutwise.{setting}");
         }

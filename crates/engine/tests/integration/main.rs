@@ -50,6 +50,7 @@ mod replacements;
 mod replica_changes;
 mod requests;
 mod restricted_views;
+mod resumption;
 mod retained_memory;
 mod retention;
 mod role_leases;

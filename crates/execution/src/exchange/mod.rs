@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod chunks;
+mod delivered_chunks;
 mod keyed;
 mod link_loads;
 mod lookup;

@@ -13,7 +13,7 @@ use cutwise_algebra::Combine;
 use cutwise_collective::{Communicator, FlowControl};
 use cutwise_job::JobResult;
 use cutwise_operators::{Reservation, combine_batches};
-use cutwise_runtime::{PlantedFault, is_fault_planted};
+use cutwise_runtime::{PlantedFault, decode_message, encode_message, is_fault_planted};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, hash_rows, mix_bits};
 use futures::future::try_join_all;
@@ -24,6 +24,7 @@ use super::chunks::{
     decode_rows, encode_chunks, estimate_encoded_bytes, list_ascending_keys, sort_rows,
     split_by_weight,
 };
+use super::delivered_chunks::{omit_delivered_chunks, take_delivered_chunks};
 use super::merge_buffer::MergeBuffer;
 use super::received_rows::ReceivedRows;
 use crate::stage::SpilledBlock;
@@ -195,6 +196,8 @@ impl ExchangeRun<'_> {
         let chunks = encode.await?;
         let shares =
             split_by_weight(route, chunks.len(), 0).into_iter().map(|range| chunks[range].to_vec());
+        let omissions = stripes.iter().zip(shares).map(|(stripe, share)| stripe.omit_chunks(share));
+        let shares = try_join_all(Vec::from_iter(omissions)).await?;
         send_last_chunks(stripes.into_iter().zip(shares).collect()).await;
         Ok(())
     }
@@ -324,8 +327,19 @@ impl Stripe<'_> {
     async fn collect_rows(mut self) -> JobResult<(Vec<Batch>, Vec<SpilledBlock>)> {
         let mut received = ReceivedRows::new(self.run, self.tree_count);
         while !self.pending_children.is_empty() {
-            let rows = decode_rows(&self.receive_chunk().await?.1, self.run.fields.len())?;
-            received.add_rows(rows).await?;
+            let rank = self.run.interpreter.rank;
+            let offer = take_delivered_chunks(rank, self.channel.fork_clock());
+            let chunks = tokio::select! {
+                biased;
+                payloads = offer, if rank.is_resumption => {
+                    let decode_chunk = |payload| Ok(decode_message::<Chunk>(payload)?.rows);
+                    payloads?.iter().map(|payload| decode_chunk(payload)).collect::<Result<_>>()?
+                }
+                chunk = self.receive_chunk() => vec![chunk?.1],
+            };
+            for chunk in chunks {
+                received.add_rows(decode_rows(&chunk, self.run.fields.len())?).await?;
+            }
         }
         let (sender_count, expected_count) =
             (self.contribution.sender_count, self.run.senders.len());
@@ -432,22 +446,30 @@ impl Stripe<'_> {
         let row_count = batches.iter().map(|batch| batch.row_count).sum();
         let max_row_count = self.remaining_row_count;
         self.remaining_row_count = max_row_count.saturating_sub(row_count);
-        self.run
-            .interpreter
-            .compute_rows(row_count, move |context| {
-                let mut rows = match batches.as_slice() {
-                    [rows] => rows.clone(),
-                    _ => {
-                        let rows = combine_batches(&combine, &fields, &batches, context)?;
-                        sort_rows(rows, &fields, count_sort_keys(&combine), context)?
-                    }
-                };
-                if rows.row_count > max_row_count {
-                    rows = rows.slice(0..max_row_count);
+        let chunks = self.run.interpreter.compute_rows(row_count, move |context| {
+            let mut rows = match batches.as_slice() {
+                [rows] => rows.clone(),
+                _ => {
+                    let rows = combine_batches(&combine, &fields, &batches, context)?;
+                    sort_rows(rows, &fields, count_sort_keys(&combine), context)?
                 }
-                Ok(encode_chunks(&rows, hop_count))
-            })
-            .await
+            };
+            if rows.row_count > max_row_count {
+                rows = rows.slice(0..max_row_count);
+            }
+            Ok(encode_chunks(&rows, hop_count))
+        });
+        self.omit_chunks(chunks.await?).await
+    }
+
+    /// Removes the chunks that the root has from an earlier job. Only streamed ones reach it unchanged.
+    async fn omit_chunks(&self, chunks: Vec<Bytes>) -> Result<Vec<Bytes>> {
+        if !(self.is_streamed && self.run.interpreter.rank.is_resumption) || chunks.len() < 2 {
+            return Ok(chunks);
+        }
+        let encode_payload =
+            |rows: &Bytes| encode_message(&Chunk { rows: rows.clone(), contribution: None });
+        omit_delivered_chunks(&self.channel, self.tree.root, chunks, encode_payload).await
     }
 
     async fn send_chunk(&mut self, parent: NodeId, mut rows: Bytes, is_last: bool) {

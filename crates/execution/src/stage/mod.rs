@@ -10,6 +10,7 @@ mod pipeline;
 mod profile;
 mod reuse;
 mod spill;
+mod suspension;
 
 pub(crate) use self::backlog::{Backlog, BacklogEntry, MIN_TRACKED_ROW_COUNT, Work};
 pub(crate) use self::graph::{Stage, StageGraph, StageId};
@@ -20,3 +21,4 @@ pub(crate) use self::profile::{
 pub use self::reuse::CacheMode;
 pub(crate) use self::reuse::OutputEntry;
 pub(crate) use self::spill::{SpillWriter, SpilledBlock, SpilledRows, compute_block_bytes};
+pub(crate) use suspension::PipelineTask;

@@ -165,6 +165,21 @@ impl<'a> OutputEntry<'a> {
     }
 }
 
+/// Whether the output of `left` is also an output of `right`, on the same snapshot.
+pub(super) fn have_equal_outputs(left: &Pipeline, right: &Pipeline) -> bool {
+    let describe_pipeline = |pipeline: &Pipeline| {
+        let digests = pipeline.relations.iter().map(|(&id, relation)| {
+            let is_ordered = observes_order(&pipeline.plan, id, true);
+            let rows = &relation.batch;
+            (id, rows.row_count, PipelineInput { rows, is_ordered }.compute_digest())
+        });
+        (encode_message(&pipeline.plan), Vec::from_iter(digests))
+    };
+    !left.reads_spilled_rows()
+        && !right.reads_spilled_rows()
+        && describe_pipeline(left) == describe_pipeline(right)
+}
+
 struct PipelineInput<'a> {
     rows: &'a Batch,
     /// Whether the pipeline's output depends on the order of `rows`.

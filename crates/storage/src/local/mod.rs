@@ -15,6 +15,7 @@ pub(crate) mod segment_files;
 pub(crate) mod sources;
 pub(crate) mod state;
 pub(crate) mod summarizer;
+pub(crate) mod versions;
 
 use std::ops::Deref;
 

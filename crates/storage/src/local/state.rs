@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::id_sets::LiveRows;
 use super::log_writer::LogState;
 use super::segment_files::SegmentFiles;
+use super::versions::Versions;
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
 use crate::fragment::image::FragmentImage;
@@ -40,6 +41,8 @@ pub(crate) struct CopyState {
     /// The last entries of `fragment`, each with the position before it.
     history: VecDeque<(Position, Arc<Entry>)>,
     history_bytes: usize,
+    /// Empty on the home.
+    pub versions: Versions,
     /// When this process last received entries from another node.
     pub transfer_time: Option<Instant>,
     pub log: LogState,
@@ -101,6 +104,7 @@ impl CopyState {
             latest: Cell::new(None),
             history: VecDeque::new(),
             history_bytes: 0,
+            versions: Versions::default(),
             transfer_time: None,
             log: LogState::default(),
             segments,
@@ -288,7 +292,11 @@ impl CopyState {
         let mut previous_positions = Vec::new();
         for entry in &entries {
             previous_positions.push(fragment.position);
-            fragment = self.apply_entry(&fragment, entry)?;
+            let next = self.apply_entry(&fragment, entry)?;
+            if matches!(self.role, Role::Replica(_)) {
+                self.versions.record_entry(&fragment, entry);
+            }
+            fragment = next;
         }
 
         self.fragment = fragment;

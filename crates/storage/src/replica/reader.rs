@@ -62,7 +62,7 @@ pub(crate) async fn pin_replica(
         let state = copy.read_state();
         (state.fragment.clone(), state.transfer_time)
     };
-    let mut pin = Pin::from_fragment(&fragment, tables, fence)?;
+    let pin = Pin::from_fragment(&fragment, tables, fence)?;
     if sealed_position.is_none() {
         make_entries_durable(context, copy, &reports, fragment.position)
             .await
@@ -73,7 +73,6 @@ pub(crate) async fn pin_replica(
     if let Some(time) = transfer_time.filter(|time| time.elapsed() < REPLICA_READ_DELAY) {
         sleep_until(time + REPLICA_READ_DELAY).await;
     }
-    pin.time_since_home_contact = get_time_since_contact(context, copy);
     copy.update_state(|state| state.handle_read(pin.position));
     Ok(pin)
 }
@@ -224,7 +223,7 @@ async fn inspect_candidates(
     reports.into_iter().collect()
 }
 
-fn get_time_since_contact(context: &Context, copy: &LocalCopy) -> Option<Duration> {
+pub(crate) fn get_time_since_contact(context: &Context, copy: &LocalCopy) -> Option<Duration> {
     let since_append =
         copy.read_state().get_replica().get_contact_time().map(|time| time.elapsed());
     context.get_link_silence(copy.home).into_iter().chain(since_append).min()
