@@ -203,8 +203,12 @@ impl Display for ExchangeKind {
                 write!(formatter, "ToOwner {} {combine}", format_list(keys))
             }
             Self::ToNode { receiver } => write!(formatter, "ToNode {receiver}"),
-            Self::Shuffle { keys, receivers } => {
-                write!(formatter, "Shuffle {} to {}", format_list(keys), format_nodes(receivers))
+            Self::Shuffle(crate::Shuffle { keys, ranges, partitions, combine, .. }) => {
+                write!(formatter, "Shuffle {}", format_list(keys))?;
+                if ranges.width > 1 {
+                    write!(formatter, " in ranges of {}", ranges.width)?;
+                }
+                write!(formatter, " {combine} to {}", format_nodes(&partitions.receivers))
             }
         }
     }

@@ -6,7 +6,7 @@
 //! Exchanges run on every rank, active or not, because any rank may be a relay.
 
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_topology::Route;
+use cutwise_topology::{GraphChanges, Partitions, Route};
 use cutwise_types::{NodeSet, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -83,10 +83,43 @@ pub enum ExchangeKind {
     /// sender holds in `source` a key with the same index code, which all keys with a NULL share.
     /// The precondition of `ToHolders` applies.
     ToOwner { keys: Vec<Expr>, source: KeySource, combine: Combine },
-    /// Moves each row to the one of `receivers` that a hash of its `keys` selects.
-    Shuffle { keys: Vec<Expr>, receivers: NodeSet },
+    /// Moves each row to the receiver of its key's partition.
+    Shuffle(Shuffle),
     /// Moves each row to the node whose index is `receiver`, a member of the control route.
     ToNode { receiver: Expr },
+}
+
+/// Moves each row to the receiver of the partition that its `keys` select. That depends only on `keys`,
+/// `ranges.width` and `partitions`, so two shuffles that agree in those bring equal keys together.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shuffle {
+    /// Not empty. Messages are shortest if the first is an integer column with many values.
+    pub keys: Vec<Expr>,
+    pub ranges: KeyRanges,
+    pub partitions: Partitions,
+    /// What the relays may do with the rows that they send together. The output is not fully combined.
+    pub combine: Combine,
+    /// The graph on which every rank computes the trees.
+    pub changes: GraphChanges,
+    /// The rows of a partition travel in this many parts, one in each step.
+    pub wave_count: u16,
+    /// The expected duration of a step.
+    pub step_milliseconds: u16,
+}
+
+/// Divides the first key of a [`Shuffle`] into ranges, each of which belongs to one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyRanges {
+    /// Above 1, the key is an integer or a timestamp.
+    pub width: i64,
+    /// A row goes once to each receiver of the keys between its own plus either offset. They are
+    /// ascending, differ by less than `width`, and are at most [`Self::MAX_OFFSET`] from 0.
+    pub offsets: [i64; 2],
+}
+
+impl KeyRanges {
+    pub const SINGLE_KEYS: Self = Self { width: 1, offsets: [0, 0] };
+    pub const MAX_OFFSET: i64 = 1 << 56;
 }
 
 impl ExchangeKind {

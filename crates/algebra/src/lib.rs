@@ -22,7 +22,8 @@ pub use builder::pass_fields;
 pub use columns::{ColumnAllocator, rename_columns};
 pub use distribution::{FrequentValues, Histogram, convert_to_float};
 pub use exchange::{
-    Combine, DistributedPlan, Exchange, ExchangeKind, KeySource, Lookup, RouteIndex, SizeLimit,
+    Combine, DistributedPlan, Exchange, ExchangeKind, KeyRanges, KeySource, Lookup, RouteIndex,
+    Shuffle, SizeLimit,
 };
 pub use marginals::{FactorChanges, FactorFilter, FactorSource, InferenceArguments, Marginals};
 pub use plan::{

@@ -106,7 +106,7 @@ macro_rules! list_expressions {
                         exprs.extend(keys.$iter().map(|key| &$($mutable)? key.expr));
                     }
                 }
-                ExchangeKind::ToHolders { keys, .. } | ExchangeKind::Shuffle { keys, .. } => {
+                ExchangeKind::ToHolders { keys, .. } | ExchangeKind::Shuffle(crate::Shuffle { keys, .. }) => {
                     exprs.extend(keys);
                 }
             },

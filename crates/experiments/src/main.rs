@@ -13,16 +13,18 @@ mod outages;
 mod plot;
 mod query;
 mod rounds;
+mod shuffles;
 mod testbed;
 mod trips;
 mod write_latency;
 
 use anyhow::{Result, bail};
+use cutwise_topology::Topology;
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | cuts SEED | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [QUERY] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -55,6 +57,10 @@ async fn main() -> Result<()> {
         ["index", seed, node_count, key_count] => {
             holder_index::measure_index(seed.parse()?, node_count.parse()?, key_count.parse()?)
                 .await
+        }
+        ["shuffles", seed, node_count, kind, row_count, ref filter @ ..] => {
+            let topology = Topology::generate(kind.parse()?, node_count.parse()?, seed.parse()?)?;
+            shuffles::measure_shuffles(&topology, seed.parse()?, row_count.parse()?, filter).await
         }
         ["cuts", seed] => cuts::measure_cuts(seed.parse()?).await.map(drop),
         ["availability", seed, node_count, seconds] => {

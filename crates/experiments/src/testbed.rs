@@ -132,14 +132,26 @@ impl Testbed {
         query: &Query,
         settings: &[&str],
     ) -> Result<Measurement> {
-        let (sql, mut session) = (query.to_sql(), self.cluster.open_session(coordinator));
+        self.measure_sql(coordinator, &query.to_sql(), settings, |tables| query.evaluate(tables))
+            .await
+    }
+
+    /// `evaluate` computes the expected rows of `sql` from the tables.
+    pub async fn measure_sql(
+        &self,
+        coordinator: NodeId,
+        sql: &str,
+        settings: &[&str],
+        evaluate: impl FnOnce(&BTreeMap<String, Table>) -> Vec<Vec<i64>>,
+    ) -> Result<Measurement> {
+        let mut session = self.cluster.open_session(coordinator);
         // Queries are measured after a warm-up with the same literals.
         for setting in ["content_cache = off"].iter().chain(settings) {
             session.run_sql(&format!("SET cutwise.{setting}")).await?;
         }
         sleep(IDLE_TIME).await;
         let (start_time, start_bytes) = (Instant::now(), self.read_link_counters());
-        let result = session.run_sql(&sql).await;
+        let result = session.run_sql(sql).await;
         let seconds = start_time.elapsed().as_secs_f64();
         let link_bytes = self
             .read_link_counters()
@@ -167,7 +179,7 @@ impl Testbed {
                 rows.iter().map(|row| row.iter().filter_map(Value::as_integer).collect_vec());
             let mut expected_rows = self.expected_rows.borrow_mut();
             let expected =
-                expected_rows.entry(sql.clone()).or_insert_with(|| query.evaluate(&self.tables));
+                expected_rows.entry(sql.to_owned()).or_insert_with(|| evaluate(&self.tables));
             ensure!(actual.collect_vec() == *expected, "wrong answer to {sql} with {settings:?}");
         }
         let outcome = result.map(|_| planned.map_or(f64::NAN, |planned| planned.prediction.rounds));

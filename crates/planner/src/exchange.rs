@@ -18,16 +18,14 @@ use crate::planner::Planner;
 use crate::search::exchange_cache::Receivers;
 use crate::strategies::directory::{merge_by_directory, partition_by_directory};
 use crate::strategies::holder_exchange::{list_key_subsets, send_to_owners};
+use crate::strategies::join_placement::has_large_message;
 use crate::strategies::overlaps::merge_overlapping_groups;
-use crate::strategies::partitioning::Partitioner;
 use crate::strategies::union::partition_union;
 
 /// The headers of one individually routed message.
 pub const MESSAGE_OVERHEAD_BYTES: f64 = 40.0;
 /// The CPU time that each node of an exchange takes from other queries.
 const NODE_OVERHEAD_SECONDS: f64 = 10e-6;
-/// Every sender of a shuffle messages every receiver, so more receivers mostly add headers.
-const MAX_SHUFFLE_RECEIVER_COUNT: usize = 24;
 
 /// If a filter on a local key leaves at most this share of the nodes, they are assumed to be neighbours.
 const MAX_REGION_SHARE: f64 = 0.25;
@@ -73,7 +71,7 @@ impl Planner<'_> {
         let node_count = alternative.nodes.len().max(alternative.inputs[0].nodes.len());
         let cost = &mut alternative.cost;
         cost.latency_seconds += transfer.latency_seconds;
-        cost.transfer_seconds += transfer.busy_seconds;
+        cost.transfer_seconds += transfer.busy_seconds * transfer.get_time_share();
         cost.overhead_seconds += node_count as f64 * NODE_OVERHEAD_SECONDS;
         cost.overhead_seconds +=
             self.policy.get_exchange_bias_seconds((salt, alternative.lineage, &alternative.nodes));
@@ -86,7 +84,8 @@ impl Planner<'_> {
             return input.clone();
         }
         self.search.exchanges.get_or_create(input, Receivers::Sink(sink), || {
-            let gathered = self.create_reduce(input, sink);
+            let gathered =
+                self.omit_derived_columns(input, &[], |input| self.create_reduce(input, sink));
             (self.redirect_reduce(input, sink))
                 .filter(|redirected| redirected.cost.get_score() < gathered.cost.get_score())
                 .unwrap_or(gathered)
@@ -216,7 +215,11 @@ impl Planner<'_> {
                 .flat_map(|sink| self.broadcast_rows(&self.gather_rows(input, sink), receivers))
                 .collect();
         };
-        let create_broadcast = || self.create_broadcast(input, root, receivers);
+        let create_broadcast = || {
+            self.omit_derived_columns(input, &[], |input| {
+                self.create_broadcast(input, root, receivers)
+            })
+        };
         vec![self.search.exchanges.get_or_create(
             input,
             Receivers::Each(receivers.clone()),
@@ -250,11 +253,6 @@ impl Planner<'_> {
         Rc::new(exchange)
     }
 
-    /// Selects evenly spaced members of `nodes`.
-    pub fn choose_shuffle_receivers(&self, nodes: &NodeSet) -> Rc<NodeSet> {
-        Rc::new(nodes.iter().step_by(nodes.len().div_ceil(MAX_SHUFFLE_RECEIVER_COUNT)).collect())
-    }
-
     /// Prices `message_count` individually routed messages that have the rows of `input`, and travel
     /// at most `max_hop_count` hops.
     pub fn price_routed_rows(
@@ -282,31 +280,6 @@ impl Planner<'_> {
             is_duplex: false,
             slack_bytes: 0.0,
         }
-    }
-
-    /// Partitions the rows over `receivers` by a hash of `keys`, and combines them.
-    pub fn shuffle_rows(
-        &self,
-        input: &Rc<PlanAlternative>,
-        keys: &[Expr],
-        receivers: &Rc<NodeSet>,
-    ) -> Rc<PlanAlternative> {
-        let receiver_count = receivers.len() as f64;
-        let mut transfer = self.price_routed_rows(
-            input,
-            receivers,
-            input.nodes.len() as f64 * receiver_count,
-            f64::INFINITY,
-        );
-        charge_region_cut(self, input, &mut transfer);
-        let mut profile = input.profile.clone();
-        profile.redistribute(receiver_count);
-        profile.partition_keys = keys.iter().map(Expr::as_column).collect();
-        profile.partitioner = Some(Partitioner::Hash(receivers.clone()));
-        let kind =
-            ExchangeKind::Shuffle { keys: keys.to_vec(), receivers: NodeSet::clone(receivers) };
-        let exchange = self.create_exchange(input, kind, receivers.clone(), profile, transfer);
-        self.merge_locally(&Rc::new(exchange), &input.combine)
     }
 
     /// Applies a `Merge` with keys on each node. Any other `combine` is optional, and is skipped.
@@ -345,11 +318,8 @@ impl Planner<'_> {
                 alternatives.extend(merge_overlapping_groups(self, input));
             }
             alternatives.extend(keys.iter().filter_map(|key| partition_union(self, input, key)));
-            let receivers = self.choose_shuffle_receivers(&input.nodes);
-            let key_count: f64 =
-                keys.iter().map(|key| input.profile.estimate_expr(key).distinct_count).product();
-            if key_count >= receivers.len() as f64 {
-                alternatives.push(self.shuffle_rows(input, keys, &receivers));
+            if has_large_message(self, input) {
+                alternatives.push(self.partition_rows(input, keys));
             }
         }
         alternatives
@@ -357,7 +327,7 @@ impl Planner<'_> {
 }
 
 /// Lengthens a `transfer` of all rows of `input`, if those are in one region of the mesh.
-fn charge_region_cut(planner: &Planner, input: &PlanAlternative, transfer: &mut Transfer) {
+pub fn charge_region_cut(planner: &Planner, input: &PlanAlternative, transfer: &mut Transfer) {
     let Profile { is_at_source, source_node_count, .. } = input.profile;
     let seconds = transfer.total_bytes / (REGION_LINK_COUNT * planner.network.link_rate);
     if is_at_source

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cutwise_types::{NodeId, NodeSet};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::Topology;
 use crate::search::grow_tree;
@@ -23,7 +24,7 @@ const MIN_AVAILABLE_SHARE: f64 = 0.2;
 const MAX_CACHED_CUT_COUNT: usize = 1024;
 
 /// What a [`Graph`] leaves out of its topology.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Outages {
     pub dead_nodes: NodeSet,
     /// The endpoints of each dead link, in either order.

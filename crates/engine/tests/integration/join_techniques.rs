@@ -105,7 +105,7 @@ async fn prefix_join_stops_early_or_is_repeated() {
     let (expected, without) = run_query(&cluster, "early_stopping = off", &query).await;
     let (actual, with) = run_query(&cluster, "early_stopping = on", &query).await;
     assert_eq!(actual, expected);
-    assert!(with.rounds.round() <= without.rounds.round());
+    assert!(with.rounds.round() <= without.rounds.round(), "{with:?}, {without:?}");
 
     // The planner cannot know that this condition rejects the greatest scores.
     let query = top_rows("score < 100 * class");

@@ -60,6 +60,7 @@ mod schema_changes;
 mod sessions;
 mod shared_keys;
 mod shared_runs;
+mod shuffles;
 mod sliced_index;
 mod stages;
 mod stale_catalogs;

@@ -27,8 +27,7 @@ async fn start_cluster() -> TestCluster {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "BETWEEN f.slot AND f.slot + 1 => [79641]\n  left: \"57014")]
-async fn known_bug_band_join_of_colocated_rows_moves_both_tables() {
+async fn band_join_is_divided_among_the_nodes() {
     let script = "0: SET statement_timeout = '300ms' => SET
         0: SELECT count(*) FROM faults f, visits v WHERE f.cost < v.cost AND v.slot = f.slot => [39824]
         0: SELECT count(*) FROM faults f, visits v WHERE f.cost < v.cost AND v.slot BETWEEN f.slot AND f.slot + 1 => [79641]";

@@ -10,19 +10,17 @@ use cutwise_job::JobResult;
 use cutwise_metadata::IndexDefinition;
 use cutwise_runtime::run_compute_unless;
 use cutwise_topology::Route;
-use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, mix_bits};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result};
 
-use super::chunks::{append_end_flag, decode_rows, encode_rows, split_end_flag};
+use super::chunks::{decode_rows, encode_rows};
 use super::received_rows::ReceivedRows;
 use super::{ExchangeRun, evaluate_keys};
 use crate::program::QueryProgram;
-use crate::stage::SpilledBlock;
 
 const DIRECT_CHANNEL: usize = 0;
 const UPWARD_CHANNEL: usize = 1;
 const DOWNWARD_CHANNEL: usize = 2;
 const RETURN_CHANNEL: usize = 3;
-const ACKNOWLEDGEMENT_CHANNEL: usize = 4;
 /// Decoding a larger message would stall the links.
 const MAX_INLINE_DECODED_BYTES: usize = 16 << 10;
 
@@ -258,40 +256,6 @@ impl ExchangeRun<'_> {
         Ok(batches)
     }
 
-    pub(super) async fn shuffle(
-        &self,
-        rows: Batch,
-        keys: &[Expr],
-        receivers: &NodeSet,
-        communicator: &Communicator,
-    ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
-        let own_rank = NodeSet::single(communicator.rank());
-        let list_others = |members: &NodeSet, others: &NodeSet| {
-            if own_rank.is_subset(members) { others.difference(&own_rank) } else { NodeSet::new() }
-        };
-        let mut partners = Partners {
-            receivers: list_others(self.senders, receivers),
-            senders: list_others(receivers, self.senders),
-        };
-        let ranks: Vec<NodeId> = receivers.iter().collect();
-        let route_key = move |code: KeyCode, destinations: &mut Vec<_>| {
-            destinations
-                .push(Destination::Rank(ranks[mix_bits(code as u64) as usize % ranks.len()]));
-        };
-        let mut received = ReceivedRows::new(self, 1);
-        for block in self.spilled_blocks.unwrap_or_default() {
-            let partitions = self
-                .partition_rows(&self.read_block(block).await?, keys, route_key.clone())
-                .await?;
-            self.run_swap_round(partitions, false, &mut partners, &mut received, communicator)
-                .await?;
-        }
-        let partitions = self.partition_rows(&rows, keys, route_key).await?;
-        self.run_swap_round(partitions, true, &mut partners, &mut received, communicator).await?;
-        let (batches, blocks) = received.finish();
-        Ok((self.combine_batches(&Combine::Concatenate, batches).await?, blocks))
-    }
-
     /// `route_key` appends the destinations of a row with the given key.
     async fn partition_rows(
         &self,
@@ -322,33 +286,13 @@ impl ExchangeRun<'_> {
     /// Returns this rank's own partition and one from each sending partner.
     async fn swap_partitions(
         &self,
-        partitions: Partitions,
-        mut partners: Partners,
+        mut partitions: Partitions,
+        partners: Partners,
         communicator: &Communicator,
     ) -> JobResult<Vec<Batch>> {
-        let mut received = ReceivedRows::new(self, 1);
-        self.run_swap_round(partitions, true, &mut partners, &mut received, communicator).await?;
-        Ok(received.finish().0)
-    }
-
-    /// Sends `partitions`, and receives one message of each remaining sender, or all their messages
-    /// if this round `is_last`. Any other round waits for acknowledgements, which bounds the bytes
-    /// in transit.
-    async fn run_swap_round(
-        &self,
-        mut partitions: Partitions,
-        is_last: bool,
-        partners: &mut Partners,
-        received: &mut ReceivedRows<'_>,
-        communicator: &Communicator,
-    ) -> JobResult<()> {
         let channel = communicator.open_channel(DIRECT_CHANNEL).with_multipath(true);
-        let acknowledgements = communicator.open_channel(ACKNOWLEDGEMENT_CHANNEL);
-        let own_rows = partitions.take_rows(Destination::Rank(channel.rank()));
-        match is_last {
-            true => received.add_reserved_rows(own_rows),
-            false => received.add_rows(own_rows).await?,
-        }
+        let mut received = ReceivedRows::new(self, 1);
+        received.add_reserved_rows(partitions.take_rows(Destination::Rank(channel.rank())));
         let outgoing: Vec<Batch> = partners
             .receivers
             .iter()
@@ -360,12 +304,7 @@ impl ExchangeRun<'_> {
         let row_count: usize = outgoing.iter().map(|rows| rows.row_count).sum();
         let payloads: Vec<_> = self
             .interpreter
-            .compute_rows(row_count, move |_| {
-                Ok(outgoing
-                    .iter()
-                    .map(|rows| append_end_flag(encode_rows(rows), is_last))
-                    .collect())
-            })
+            .compute_rows(row_count, move |_| Ok(outgoing.iter().map(encode_rows).collect()))
             .await?;
         self.meter.add_routed_bytes(payloads.iter().map(|payload| payload.len()).sum())?;
         partners
@@ -373,29 +312,13 @@ impl ExchangeRun<'_> {
             .iter()
             .zip(payloads)
             .for_each(|(receiver, payload)| channel.send_bytes(receiver, payload));
-        loop {
-            for sender in partners.senders.clone().iter() {
-                let (bytes, is_sender_done) = split_end_flag(channel.receive_bytes(sender).await);
-                if is_sender_done {
-                    partners.senders.remove(sender);
-                } else {
-                    acknowledgements.send(sender, &());
-                }
-                let (is_short, column_count) =
-                    (bytes.len() < MAX_INLINE_DECODED_BYTES, self.fields.len());
-                let rows = run_compute_unless(is_short, move || decode_rows(&bytes, column_count));
-                received.add_rows(rows.await?).await?;
-            }
-            if !is_last || partners.senders.is_empty() {
-                break;
-            }
+        for sender in partners.senders.iter() {
+            let (bytes, column_count) = (channel.receive_bytes(sender).await, self.fields.len());
+            let is_short = bytes.len() < MAX_INLINE_DECODED_BYTES;
+            let rows = run_compute_unless(is_short, move || decode_rows(&bytes, column_count));
+            received.add_rows(rows.await?).await?;
         }
-        if !is_last {
-            for receiver in partners.receivers.iter() {
-                acknowledgements.receive_bytes(receiver).await;
-            }
-        }
-        Ok(())
+        Ok(received.finish().0)
     }
 
     fn build_central_route(&self) -> Route {

@@ -11,6 +11,7 @@ mod other_holders;
 mod private_rows;
 mod received_rows;
 mod reduce;
+mod shuffle;
 mod sizes;
 mod slice;
 mod slice_history;
@@ -21,7 +22,7 @@ mod to_node;
 
 use std::time::Duration;
 
-use cutwise_algebra::{Agreement, Combine, Exchange, ExchangeKind, Plan};
+use cutwise_algebra::{Agreement, Combine, Exchange, ExchangeKind, Plan, Shuffle};
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_job::{Failure, JobResult};
@@ -67,7 +68,10 @@ impl Interpreter<'_> {
         }
         let byte_limit = meter.limit.sender_bytes;
         let key_count = match exchange.kind {
-            ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. } => key_count,
+            ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. }
+            | ExchangeKind::Shuffle(Shuffle {
+                combine: Combine::Merge { key_count, .. }, ..
+            }) => key_count,
             _ => 0,
         };
         let keeps_own_rows = match &exchange.kind {
@@ -119,8 +123,9 @@ impl Interpreter<'_> {
         let input = self.run_pipeline(stage, inputs, overflow).await?;
         let is_complete = input.deferred.is_none() || may_spill && input.spilled.is_some();
         let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
-        let is_collective =
+        let is_tree =
             matches!(exchange.kind, ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. });
+        let is_collective = is_tree || matches!(exchange.kind, ExchangeKind::Shuffle(_));
         let mut is_oversize = false;
         if exchange.senders.contains(self.rank.id()) {
             let max_bytes = match is_collective {
@@ -153,7 +158,7 @@ impl Interpreter<'_> {
                 .then(|| input.spilled.as_ref().map_or(&[][..], |rows| &rows.blocks)),
         };
         let rows = self.move_rows(run, exchange, input.rows.batch.clone(), communicator).await;
-        if matches!(rows, Err(Failure::Oversize { .. })) && !is_collective {
+        if matches!(rows, Err(Failure::Oversize { .. })) && !is_tree {
             // An immediate abort would reach the other senders just before they measure their rows.
             sleep(MIN_ABORT_DELAY + start_time.elapsed() / 4).await;
         }
@@ -199,8 +204,8 @@ impl Interpreter<'_> {
             ExchangeKind::ToNode { receiver } => {
                 run.send_to_nodes(rows, receiver, communicator).await
             }
-            ExchangeKind::Shuffle { keys, receivers } => {
-                return run.shuffle(rows, keys, receivers, communicator).await;
+            ExchangeKind::Shuffle(shuffle) => {
+                return run.shuffle(rows, shuffle, communicator).await;
             }
         };
         Ok((rows?, Vec::new()))

@@ -53,6 +53,10 @@ impl SpillWriter {
         self.headers.is_empty()
     }
 
+    pub fn count_blocks(&self) -> usize {
+        self.headers.len()
+    }
+
     /// Appends the rows of `batches` in their order. Blocking.
     pub fn write_batches(&mut self, batches: Vec<Batch>, context: &LocalContext) -> Result<()> {
         let (mut pending, mut pending_bytes) = (Vec::new(), 0);

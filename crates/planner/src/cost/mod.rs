@@ -3,6 +3,7 @@
 pub mod cpu;
 pub mod network;
 pub mod setup;
+pub mod shuffle;
 pub mod summaries;
 pub mod time_order;
 

@@ -1,21 +1,23 @@
 //! Distances and cuts between the node sets of one query, from which the search prices exchanges
 //! without building trees.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
-use cutwise_topology::{Demand, Direction, Graph, MAX_FRAME_PAYLOAD_BYTES};
+use cutwise_topology::{Demand, Direction, Graph, MAX_FRAME_PAYLOAD_BYTES, Partitions};
 use cutwise_types::{NodeId, NodeSet};
 
 const FRAME_BYTES: f64 = MAX_FRAME_PAYLOAD_BYTES as f64;
 
 pub struct Network<'a> {
-    graph: &'a Graph,
+    pub(super) graph: &'a Graph,
     pub round_seconds: f64,
     /// The harmonic mean of the link rates, in bytes per second.
     pub link_rate: f64,
     spans: RefCell<Vec<(NodeId, Rc<NodeSet>, Span)>>,
     centres: RefCell<Vec<(Rc<NodeSet>, Option<NodeId>)>>,
+    pub(super) partitions: RefCell<Vec<(Rc<NodeSet>, Rc<Partitions>)>>,
+    pub(super) all_to_all_seconds: OnceCell<f64>,
 }
 
 /// The paths between a root and a set of terminals.
@@ -30,7 +32,7 @@ pub struct Span {
 /// The predicted traffic of an exchange or a lookup.
 #[derive(Clone, Debug)]
 pub struct Transfer {
-    /// `None` if messages are routed individually.
+    /// `None` for a shuffle, and if messages are routed individually.
     pub collective: Option<Collective>,
     /// The bytes of all messages, after merging.
     pub total_bytes: f64,
@@ -88,6 +90,8 @@ impl<'a> Network<'a> {
             link_rate: if edges.is_empty() { f64::MAX } else { edges.len() as f64 / byte_seconds },
             spans: RefCell::default(),
             centres: RefCell::default(),
+            partitions: RefCell::default(),
+            all_to_all_seconds: OnceCell::new(),
         }
     }
 

@@ -1,9 +1,10 @@
 //! Turns the chosen alternative into a distributed plan: builds its routes and checks the time budget.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
-use cutwise_algebra::{DistributedPlan, ExchangeKind, Join, Plan, RouteIndex, SizeLimit};
-use cutwise_topology::{Cut, Direction, Route};
+use cutwise_algebra::{DistributedPlan, ExchangeKind, Join, Plan, RouteIndex, Shuffle, SizeLimit};
+use cutwise_topology::{Cut, Direction, GraphChanges, Route, ShuffleDemand};
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 
 use crate::alternative::{PlanAlternative, compute_hash};
@@ -110,7 +111,11 @@ pub fn find_bottleneck(planner: &Planner, exchange: &RoutedExchange) -> (Cut, f6
             exchange.endpoints.iter().min_by_key(|&node| graph.get_outgoing_edges(node).len());
         let endpoint: NodeSet = endpoint.into_iter().collect();
         let cut = graph.find_min_cut(&graph.get_nodes().difference(&endpoint), &endpoint);
-        return (cut, exchange.busiest_link_bytes);
+        let byte_count = match exchange.endpoints.len() {
+            1 => (exchange.busy_seconds * cut.bytes_per_second).min(exchange.transfer.total_bytes),
+            _ => exchange.busiest_link_bytes,
+        };
+        return (cut, byte_count);
     };
     let find_cut = |terminals: &NodeSet| {
         let mut cut = graph.find_cut_around(*root, terminals);
@@ -143,6 +148,11 @@ impl Router<'_> {
             let limit =
                 choose_size_limit(self.planner, self.plan_cost, &plan, exchange, input, is_packed)?;
             fill_transfer(&mut plan, limit, input, route_index);
+            if let Plan::Exchange(exchange) = &mut plan
+                && let ExchangeKind::Shuffle(shuffle) = &mut exchange.kind
+            {
+                self.schedule_shuffle(shuffle, &input.nodes, transfer)?;
+            }
         }
         let first_input_index = self.exchanges.len();
         for (child, input) in plan.list_children_mut().into_iter().zip(&alternative.inputs) {
@@ -166,6 +176,34 @@ impl Router<'_> {
             return Ok(plan);
         }
         Ok(Plan::At { nodes: NodeSet::clone(&alternative.nodes), input: Box::new(plan) })
+    }
+
+    /// Fills in the graph and the steps of `shuffle`, and makes its relays participants.
+    fn schedule_shuffle(
+        &mut self,
+        shuffle: &mut Shuffle,
+        senders: &Rc<NodeSet>,
+        transfer: &Transfer,
+    ) -> Result<()> {
+        let (context, network) = (self.planner.context, &self.planner.network);
+        let (_, hop_count) = network.measure_shuffle_path(senders, &shuffle.partitions.receivers);
+        let wave_count = network.choose_wave_count(transfer.busy_seconds, hop_count);
+        let forced_count = self.planner.policy.get_forced_wave_count(self.exchanges.len());
+        let wave_count = wave_count.max(forced_count.unwrap_or(0.0));
+        shuffle.wave_count = wave_count as u16;
+        let step_seconds = (transfer.busy_seconds / wave_count).max(network.round_seconds);
+        shuffle.step_milliseconds = (1e3 * step_seconds).ceil() as u16;
+        shuffle.changes = GraphChanges::new(context.topology, context.graph);
+        // Most nodes would be relays anyway, so the plan does not wait for the trees.
+        let mut members = context.graph.list_reachable(context.coordinator);
+        if 2 * senders.union(&shuffle.partitions.receivers).len() < members.len() {
+            let Shuffle { changes, partitions, .. } = &*shuffle;
+            let trees =
+                ShuffleDemand { changes, senders, partitions }.compute_trees(context.topology);
+            members = trees.ok_or_else(create_unreachable_error)?.members.clone();
+        }
+        self.participants = self.participants.union(&members);
+        Ok(())
     }
 
     fn add_exchange(

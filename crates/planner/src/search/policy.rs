@@ -83,6 +83,11 @@ impl SearchPolicy {
         matches!(self, Self::Perturbed { .. }).then_some(3.0)
     }
 
+    /// Returns the waves of a shuffle, of which a small table would get only one.
+    pub fn get_forced_wave_count(self, salt: impl Hash) -> Option<f64> {
+        self.draw_random(salt).map(|random| (1 + random % 5) as f64)
+    }
+
     /// Whether a strategy with many round trips, which never wins on a small table, replaces the others.
     pub fn forces_multi_round_strategies(self) -> bool {
         matches!(self, Self::Perturbed { .. })

@@ -11,13 +11,13 @@ use itertools::Itertools;
 
 use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::planner::Planner;
-use crate::strategies::duplex_join::join_at_both_homes;
 use crate::strategies::holder_exchange::send_to_holders;
 use crate::strategies::key_filter::{apply_key_filter, is_selective};
 use crate::strategies::lookup::join_by_lookup;
 use crate::strategies::outer_join::join_at_right;
 use crate::strategies::overlaps::deliver_overlapping_rows;
 use crate::strategies::partitioning::join_in_partitions;
+use crate::strategies::shuffle::join_by_shuffle;
 use crate::strategies::union::{deliver_union_inputs, join_union_inputs, join_with_union_inputs};
 
 /// A strategy that adds exchanges cannot pay for a message that a link carries in this many rounds.
@@ -100,21 +100,8 @@ pub fn join_elsewhere(
         .unique();
     let mut alternatives: PlanAlternatives = sinks.map(join_at).collect();
     alternatives.extend(join_at_right(planner, join, left, right));
-    if planner.options.placement_search && planner.options.duplex_join {
-        alternatives.extend(join_at_both_homes(planner, join, left, right));
-    }
-    let can_shuffle =
-        planner.options.placement_search && !join.keys.is_empty() && wider.nodes.len() > 1;
-    if can_shuffle && has_large_message(planner, left) && has_large_message(planner, right) {
-        let receivers = planner.choose_shuffle_receivers(&wider.nodes);
-        let (left_keys, right_keys): (Vec<_>, Vec<_>) =
-            join.keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip();
-        let left = planner.shuffle_rows(left, &left_keys, &receivers);
-        alternatives.push(planner.apply_join(
-            join,
-            &left,
-            &planner.shuffle_rows(right, &right_keys, &receivers),
-        ));
+    if planner.options.placement_search {
+        alternatives.extend(join_by_shuffle(planner, join, left, right));
     }
     alternatives
 }

@@ -2,8 +2,8 @@
 
 pub mod aggregate;
 pub mod as_of;
+pub mod derived_columns;
 pub mod directory;
-pub mod duplex_join;
 pub mod duplicates;
 pub mod first_groups;
 pub mod group_join;
@@ -17,6 +17,7 @@ pub mod partitioning;
 pub mod percentile;
 pub mod prefix_join;
 pub mod recursion;
+pub mod shuffle;
 pub mod sort;
 pub mod top_groups;
 pub mod union;

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use cutwise_algebra::{Join, JoinKey, JoinKind};
 use cutwise_expression::ColumnId;
-use cutwise_types::NodeSet;
+use cutwise_topology::Partitions;
 use itertools::Itertools;
 
 use crate::alternative::{PlanAlternative, PlanAlternatives};
@@ -17,7 +17,7 @@ use crate::strategies::join_placement::{has_large_message, swap_sides};
 /// A function from keys to nodes.
 #[derive(Clone)]
 pub enum Partitioner {
-    Hash(Rc<NodeSet>),
+    Hash(Rc<Partitions>),
     Directory(Rc<Directory>),
     /// Each key that `column` of another input has is on a node where `origin` holds for it.
     Matches {
@@ -66,7 +66,7 @@ fn align_inputs(
     let follow = |keys: &[JoinKey], partitioner: &Partitioner| {
         let exprs = keys.iter().map(|key| key.right.clone()).collect_vec();
         match partitioner {
-            Partitioner::Hash(receivers) => Some(planner.shuffle_rows(second, &exprs, receivers)),
+            Partitioner::Hash(partitions) => Some(planner.shuffle_rows(second, &exprs, partitions)),
             Partitioner::Directory(directory) => {
                 let moves_nulls = keys.iter().any(|key| key.nulls_equal);
                 Some(move_remote_rows(planner, second, &exprs, directory, moves_nulls))

@@ -71,12 +71,6 @@ fn format_sorted_rows(batch: Batch) -> Vec<String> {
     batch.to_rows().iter().map(|row| format!("{row:?}")).sorted().collect()
 }
 
-/// The inputs of a union in SQL have distinct column ids.
-fn is_duplex_join(inputs: &[Plan]) -> bool {
-    let has_partition = |plan: &Plan| matches!(plan, Plan::Filter { predicate, .. } if predicate.to_string().ends_with("<> 0)"));
-    matches!(inputs, [first, second] if first.get_fields() == second.get_fields() && second.contains_operator(&has_partition))
-}
-
 /// Returns the first words of the descriptions of the exchanges that the plans used.
 fn check_seeds(seeds: Range<u64>) -> BTreeSet<String> {
     let mut exchange_names = BTreeSet::new();
@@ -117,9 +111,6 @@ fn check_seeds(seeds: Range<u64>) -> BTreeSet<String> {
                 Plan::Exchange(exchange) => exchange_names
                     .extend(exchange.kind.to_string().split(' ').take(1).map(String::from)),
                 Plan::Lookup(_) => exchange_names.extend(["Lookup".to_owned()]),
-                Plan::UnionAll { inputs, .. } if is_duplex_join(inputs) => {
-                    exchange_names.extend(["Duplex".to_owned()])
-                }
                 _ => {}
             });
         }
@@ -132,7 +123,7 @@ fn random_plans_match_centralized_evaluation() {
     let exchange_names = check_seeds(0..300);
     assert_eq!(
         exchange_names.iter().join(" "),
-        "Broadcast CheckPrefix Duplex HashBucket Lookup Reduce Shuffle ToHolders ToNode ToOwner"
+        "Broadcast CheckPrefix HashBucket Lookup Reduce Shuffle ToHolders ToNode ToOwner"
     );
 }
 

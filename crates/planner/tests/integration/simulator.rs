@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::{
     Combine, DistributedPlan, Exchange, ExchangeKind, KeySource, Lookup, Plan, Recursive,
-    RelationId, ScanColumn,
+    RelationId, ScanColumn, Shuffle,
 };
 use cutwise_expression::{ColumnId, Expr, Field, evaluate};
 use cutwise_operators::{
@@ -203,7 +203,8 @@ impl<'a> Simulator<'a> {
             Broadcast { .. } => (&[][..], &Combine::Concatenate),
             ToOwner { keys, combine, .. } => (&keys[..], combine),
             ToNode { receiver } => (std::slice::from_ref(receiver), &Combine::Concatenate),
-            ToHolders { keys, .. } | Shuffle { keys, .. } => (&keys[..], &Combine::Concatenate),
+            ToHolders { keys, .. } => (&keys[..], &Combine::Concatenate),
+            Shuffle(shuffle) => (&shuffle.keys[..], &Combine::Concatenate),
         };
         let inputs = self.evaluate_plan(&exchange.input, &exchange.senders)?;
         let mut inboxes = vec![Vec::new(); inputs.len()];
@@ -270,7 +271,17 @@ impl<'a> Simulator<'a> {
             ExchangeKind::ToNode { .. } => {
                 NodeSet::single(NodeId(key[0].as_integer().unwrap() as u16))
             }
-            ExchangeKind::Shuffle { receivers, .. } => self.select_by_hash(receivers, key),
+            ExchangeKind::Shuffle(Shuffle { partitions, ranges, .. }) => {
+                let select_receiver = |offset: &i64| match key[0].as_integer() {
+                    Some(value) if ranges.width > 1 => {
+                        let range = Value::Integer((value + offset).div_euclid(ranges.width));
+                        self.select_by_hash(&partitions.receivers, &vec![range])
+                    }
+                    _ => self.select_by_hash(&partitions.receivers, key),
+                };
+                let receivers = ranges.offsets.iter().map(select_receiver);
+                receivers.fold(NodeSet::new(), |all, receiver| all.union(&receiver))
+            }
         }
     }
 

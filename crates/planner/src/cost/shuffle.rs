@@ -1,0 +1,142 @@
+//! Prices a shuffle by cuts and distances, without computing its trees.
+
+use std::rc::Rc;
+
+use cutwise_topology::{MAX_FRAME_PAYLOAD_BYTES, Partitions};
+use cutwise_types::{NodeId, NodeSet};
+use itertools::Itertools;
+
+use crate::cost::network::{Network, Transfer};
+
+/// Up to this many senders or receivers are priced by their own cuts.
+const MAX_CUT_COUNT: usize = 4;
+/// The links that any other node typically fills.
+const NODE_LINK_COUNT: f64 = 1.5;
+/// The busiest link of balanced trees carries this many times the mean of shortest paths.
+const LOAD_IMBALANCE: f64 = 2.2;
+/// Balanced trees are this much deeper than those of shortest paths.
+const DEPTH_RATIO: f64 = 1.4;
+/// The headers of a step's message, its frame, TLS and TCP.
+const STEP_OVERHEAD_BYTES: f64 = 120.0;
+const MAX_WAVE_COUNT: f64 = 512.0;
+
+#[derive(Clone, Copy)]
+pub struct ShuffleSize {
+    /// The sum over the senders.
+    pub sent_bytes: f64,
+    /// No link carries more.
+    pub merged_bytes: f64,
+    pub known_share: f64,
+    /// The share of the bytes on the busiest sender.
+    pub sender_share: f64,
+    /// The share of the bytes in the largest key range.
+    pub greatest_share: f64,
+}
+
+impl Network<'_> {
+    pub fn choose_partitions(&self, candidates: &Rc<NodeSet>) -> Rc<Partitions> {
+        let mut cache = self.partitions.borrow_mut();
+        if let Some((_, partitions)) = cache.iter().find(|entry| entry.0 == *candidates) {
+            return partitions.clone();
+        }
+        let partitions = Rc::new(Partitions::choose_evenly(self.graph, candidates));
+        cache.push((candidates.clone(), partitions.clone()));
+        partitions
+    }
+
+    pub fn estimate_shuffle(
+        &self,
+        senders: &Rc<NodeSet>,
+        partitions: &Partitions,
+        size: ShuffleSize,
+    ) -> Transfer {
+        let receivers = &partitions.receivers;
+        let estimate_seconds = |share: f64, node: Option<NodeId>, others: &NodeSet| {
+            let rate = node.map(|node| self.graph.get_cut_capacity(node, others));
+            share * size.sent_bytes / rate.unwrap_or(NODE_LINK_COUNT * self.link_rate)
+        };
+        let list_ends = |nodes: &NodeSet| match nodes.len() <= MAX_CUT_COUNT {
+            true => nodes.iter().map(Some).collect_vec(),
+            false => vec![None],
+        };
+        let sender_seconds = list_ends(senders).into_iter().map(|node| {
+            let own_share = node.map_or(0.0, |node| partitions.get_share(node));
+            estimate_seconds(size.sender_share * (1.0 - own_share), node, receivers)
+        });
+        let receiver_seconds = list_ends(receivers).into_iter().map(|node| {
+            let share =
+                node.map_or(1.0 / receivers.len() as f64, |node| partitions.get_share(node));
+            let is_sender = node.is_some_and(|node| senders.contains(node));
+            let remote_share = 1.0 - f64::from(is_sender) / senders.len() as f64;
+            estimate_seconds(share.max(size.greatest_share) * remote_share, node, senders)
+        });
+        let mut busy_seconds = sender_seconds.chain(receiver_seconds).fold(0.0, f64::max);
+        if senders.len().min(receivers.len()) > MAX_CUT_COUNT {
+            let byte_seconds = self.all_to_all_seconds.get_or_init(|| self.estimate_all_to_all());
+            busy_seconds = busy_seconds.max(size.sent_bytes * byte_seconds);
+        }
+        let busy_seconds = busy_seconds.min(size.merged_bytes / self.link_rate);
+        let (latency_seconds, hop_count) = self.measure_shuffle_path(senders, receivers);
+        let wave_count = self.choose_wave_count(busy_seconds, hop_count);
+        let step_seconds = STEP_OVERHEAD_BYTES / self.link_rate + busy_seconds / wave_count;
+        Transfer {
+            collective: None,
+            total_bytes: size.sent_bytes,
+            known_share: size.known_share,
+            latency_seconds: latency_seconds + hop_count * step_seconds,
+            busy_seconds,
+            is_duplex: false,
+            slack_bytes: 0.0,
+        }
+    }
+
+    /// Returns the latency and the hop count of the longest path of a shuffle.
+    pub fn measure_shuffle_path(&self, senders: &Rc<NodeSet>, receivers: &NodeSet) -> (f64, f64) {
+        let first_sender = senders.first().unwrap_or(NodeId(0));
+        let farthest_receiver =
+            self.get_span(first_sender, &Rc::new(receivers.clone())).farthest_terminal;
+        let span = self.get_span(farthest_receiver, senders);
+        (DEPTH_RATIO * span.latency_seconds, DEPTH_RATIO * span.hop_count)
+    }
+
+    /// Minimizes the headers of the steps plus the time that one step adds at each hop.
+    pub fn choose_wave_count(&self, busy_seconds: f64, hop_count: f64) -> f64 {
+        let link_bytes = busy_seconds * self.link_rate;
+        let best_count = (hop_count * link_bytes / STEP_OVERHEAD_BYTES / 2.0).sqrt();
+        // A step takes at least a round, in which a link carries about a frame.
+        let max_count = link_bytes / MAX_FRAME_PAYLOAD_BYTES as f64;
+        best_count.min(max_count).clamp(1.0, MAX_WAVE_COUNT).round()
+    }
+
+    /// Returns the busiest link's time for each byte that all nodes send to all: by the mean distance,
+    /// or by the cut between the nodes at two ends of the mesh.
+    fn estimate_all_to_all(&self) -> f64 {
+        let graph = self.graph;
+        let Some(centre) =
+            graph.get_nodes().iter().max_by_key(|&node| graph.get_outgoing_edges(node).len())
+        else {
+            return 0.0;
+        };
+        let nodes = Rc::new(graph.list_reachable(centre));
+        let first_end = self.get_span(centre, &nodes).farthest_terminal;
+        let ends = [first_end, self.get_span(first_end, &nodes).farthest_terminal];
+        let [centre_hops, first_hops, second_hops] =
+            [centre, ends[0], ends[1]].map(|node| graph.get_hop_counts(node));
+        let sum_hops = |node: NodeId| {
+            f64::from(centre_hops[node.index()]).midpoint(first_hops[node.index()].into())
+        };
+        let mean_hop_count = nodes.iter().map(sum_hops).sum::<f64>() / nodes.len() as f64;
+        let mut order = nodes.iter().collect_vec();
+        order.sort_by_key(|node| {
+            i32::from(first_hops[node.index()]) - i32::from(second_hops[node.index()])
+        });
+        let [first_third, last_third] = [
+            order.chunks(order.len().div_ceil(3)).next(),
+            order.rchunks(order.len().div_ceil(3)).next(),
+        ]
+        .map(|third| third.unwrap_or_default().iter().copied().collect::<NodeSet>());
+        let cut_rate = graph.find_min_cut(&first_third, &last_third).bytes_per_second;
+        let total_rate = graph.get_edges().len() as f64 * self.link_rate;
+        (LOAD_IMBALANCE * mean_hop_count / total_rate).max(0.25 / cut_rate)
+    }
+}

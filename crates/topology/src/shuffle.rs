@@ -1,0 +1,274 @@
+//! The trees of an exchange from many senders to many receivers.
+//!
+//! They are too many to send with a plan, so every rank computes them from the same [`ShuffleDemand`].
+//! That uses only arithmetic that IEEE 754 rounds exactly. See journal/shuffle.md.
+
+use std::hash::Hash;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_types::{NodeId, NodeSet, mix_bits};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::search::{compute_jitter, grow_tree};
+use crate::{Graph, LinkSlowdown, MAX_FRAME_PAYLOAD_BYTES, Outages, Topology, Tree};
+
+/// Bounds the number of trees times the number of nodes, and so the CPU time, to about 35 ms.
+const MAX_VISITED_NODE_COUNT: usize = 420_000;
+/// On a larger mesh, fewer receivers would make their own links the bottleneck.
+const MIN_RECEIVER_LIMIT: usize = 256;
+/// Few receivers get about this many partitions together, so that each uses all links of its cut.
+const MIN_PARTITION_COUNT: usize = 48;
+/// Trees are grown again until this many were grown, because each of a few trees matters more.
+const MIN_GROWN_TREE_COUNT: usize = 256;
+/// The busiest link counts as this many further hops.
+const CONGESTION_WEIGHT: f32 = 16.0;
+const MAX_CACHED_COUNT: usize = 8;
+
+/// The latest results, newest first, by the hash of their arguments.
+static CACHE: Mutex<Vec<(u128, Arc<ShuffleTrees>)>> = Mutex::new(Vec::new());
+
+/// Divides the keys into equal partitions, and names the receiver of each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Partitions {
+    pub receivers: NodeSet,
+    /// The number of partitions of each receiver, in ascending order. Empty if each has one.
+    counts: Vec<u8>,
+}
+
+impl Partitions {
+    /// Prefers the `candidates` with the fastest links.
+    pub fn choose_evenly(graph: &Graph, candidates: &NodeSet) -> Self {
+        let get_capacity = |node| -> f64 {
+            let edges = graph.get_outgoing_edges(node).iter().filter(|edge| !edge.is_virtual());
+            edges.map(|edge| edge.bytes_per_second).sum()
+        };
+        let mut shares = Vec::from_iter(candidates.iter().map(|node| (node, get_capacity(node))));
+        let max_count = (MAX_VISITED_NODE_COUNT / graph.get_index_count()).max(MIN_RECEIVER_LIMIT);
+        if shares.len() < MIN_PARTITION_COUNT {
+            return Self::choose_by_weight(&shares);
+        }
+        shares.sort_by_key(|&(node, capacity)| (!capacity.to_bits(), mix_bits(node.0.into())));
+        let receivers = shares.iter().take(max_count).map(|share| share.0).collect();
+        Self { receivers, counts: Vec::new() }
+    }
+
+    /// Gives each receiver of `weights`, which are ascending by node, about its share of the keys.
+    pub fn choose_by_weight(weights: &[(NodeId, f64)]) -> Self {
+        let total_weight: f64 = weights.iter().map(|entry| entry.1).sum();
+        let total_count = MIN_PARTITION_COUNT.max(4 * weights.len()) as f64;
+        let count_partitions =
+            |entry: &(NodeId, f64)| ((total_count * entry.1 / total_weight).round() as u8).max(1);
+        Self {
+            receivers: weights.iter().map(|entry| entry.0).collect(),
+            counts: weights.iter().map(count_partitions).collect(),
+        }
+    }
+
+    /// Returns the share of the partitions that `node` receives.
+    pub fn get_share(&self, node: NodeId) -> f64 {
+        let receivers = self.list_receivers();
+        receivers.iter().filter(|&&receiver| receiver == node).count() as f64
+            / receivers.len() as f64
+    }
+
+    /// Returns the receiver of each partition.
+    pub fn list_receivers(&self) -> Vec<NodeId> {
+        let counts = self.counts.iter().copied().chain(std::iter::repeat(1));
+        let repeat = |(node, count): (NodeId, u8)| std::iter::repeat_n(node, count.into());
+        self.receivers.iter().zip(counts).flat_map(repeat).collect()
+    }
+}
+
+/// How a [`Graph`] differs from its topology, apart from its loads.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GraphChanges {
+    outages: Outages,
+    /// The source, the target, the rate in percent, and the extra latency in milliseconds.
+    slow_links: Vec<(NodeId, NodeId, u8, u16)>,
+}
+
+impl GraphChanges {
+    pub fn new(topology: &Topology, graph: &Graph) -> Self {
+        let mut changes = Self::default();
+        let outages = &mut changes.outages;
+        outages.dead_nodes = topology.list_nodes().difference(graph.get_nodes());
+        for edge in graph.get_edges().iter().filter(|edge| edge.is_virtual()) {
+            let (home, host) = (edge.source, edge.target);
+            // If both ends have only this link, either may count as the home.
+            let is_listed = outages.replica_hosts.contains(&(host, home));
+            if graph.get_outgoing_edges(home).len() == 1 && !is_listed {
+                outages.replica_hosts.push((home, host));
+            }
+        }
+        let mut unlinked_nodes = outages.dead_nodes.clone();
+        unlinked_nodes.extend(outages.replica_hosts.iter().map(|pair| pair.0));
+        for link in topology.get_links() {
+            if unlinked_nodes.contains(link.source) || unlinked_nodes.contains(link.target) {
+                continue;
+            }
+            for (source, target) in [(link.source, link.target), (link.target, link.source)] {
+                let Some(index) = graph.find_edge_index(source, target) else {
+                    outages.dead_links.push((source, target));
+                    break;
+                };
+                let edge = &graph.get_edges()[index];
+                let percent = (100.0 * edge.bytes_per_second / link.get_bytes_per_second()).round();
+                let delay = (1e3 * (edge.latency_seconds - link.latency.as_secs_f64())).round();
+                if percent < 100.0 || delay > 0.0 {
+                    changes.slow_links.push((source, target, percent as u8, delay as u16));
+                }
+            }
+        }
+        changes
+    }
+
+    fn build_graph(&self, topology: &Topology) -> Graph {
+        let slow_links = self.slow_links.iter().map(|&(source, target, percent, delay)| {
+            let slowdown = LinkSlowdown {
+                rate_share: f64::from(percent.max(1)) / 100.0,
+                extra_latency: Duration::from_millis(delay.into()),
+            };
+            ((source, target), slowdown)
+        });
+        Graph::with_slow_links(topology, &self.outages, &slow_links.collect())
+    }
+}
+
+/// Each of `senders` has equally many bytes for each of `partitions`.
+#[derive(Clone, Copy, Hash)]
+pub struct ShuffleDemand<'a> {
+    pub changes: &'a GraphChanges,
+    pub senders: &'a NodeSet,
+    pub partitions: &'a Partitions,
+}
+
+pub struct ShuffleTrees {
+    pub graph: Graph,
+    /// For each partition, the tree from all senders to its receiver.
+    pub trees: Vec<Tree>,
+    pub members: NodeSet,
+    /// How long the busiest link takes for each byte of all senders together.
+    pub seconds_per_byte: f64,
+    /// The greatest latency from a sender to a receiver.
+    pub latency_seconds: f64,
+    pub hop_count: usize,
+}
+
+impl ShuffleDemand<'_> {
+    fn compute_key(&self, topology: &Topology) -> u128 {
+        let mut hasher = Xxh3Default::new();
+        (self, topology.get_links(), topology.get_index_count()).hash(&mut hasher);
+        hasher.digest128()
+    }
+
+    fn find_cached_trees(&self, topology: &Topology) -> Option<Arc<ShuffleTrees>> {
+        let (key, mut cache) = (self.compute_key(topology), CACHE.lock());
+        let index = cache.iter().position(|entry| entry.0 == key)?;
+        cache[..=index].rotate_right(1);
+        Some(cache[0].1.clone())
+    }
+
+    /// Returns `None` if a sender does not reach a receiver. Takes about 35 ms on 640 nodes, unless cached.
+    pub fn compute_trees(&self, topology: &Topology) -> Option<Arc<ShuffleTrees>> {
+        // The exchanges of a join usually need the same trees at the same time.
+        static COMPUTATION: Mutex<()> = Mutex::new(());
+        if let Some(trees) = self.find_cached_trees(topology) {
+            return Some(trees);
+        }
+        let _computation = COMPUTATION.lock();
+        if let Some(trees) = self.find_cached_trees(topology) {
+            return Some(trees);
+        }
+        let trees = Arc::new(self.balance_trees(self.changes.build_graph(topology))?);
+        let mut cache = CACHE.lock();
+        cache.truncate(MAX_CACHED_COUNT - 1);
+        cache.insert(0, (self.compute_key(topology), trees.clone()));
+        Some(trees)
+    }
+
+    /// Grows each tree on lengths that rise with the 16th power of the other trees' load.
+    fn balance_trees(&self, graph: Graph) -> Option<ShuffleTrees> {
+        let (edges, receivers) = (graph.get_edges(), self.partitions.list_receivers());
+        // The vectors are indexed by the edge from a parent to its child, and describe its reverse.
+        let reverse_edges = || edges.iter().map(|edge| &edges[edge.reverse_index as usize]);
+        let byte_seconds =
+            Vec::from_iter(reverse_edges().map(|edge| edge.bytes_per_second.recip() as f32));
+        let delays = Vec::from_iter(reverse_edges().enumerate().map(|(index, edge)| {
+            let seconds =
+                edge.latency_seconds + MAX_FRAME_PAYLOAD_BYTES as f64 / edge.bytes_per_second;
+            seconds as f32 * (1.0 + 0.01 * compute_jitter(0, index))
+        }));
+        let mut pair_counts = vec![0u32; edges.len()];
+        let compute_max_load = |pair_counts: &[u32]| {
+            let loads = pair_counts.iter().zip(&byte_seconds);
+            loads.map(|(&count, seconds)| count as f32 * seconds).fold(f32::MIN_POSITIVE, f32::max)
+        };
+        let mut loaded_trees: Vec<Vec<(usize, u32)>> = vec![Vec::new(); receivers.len()];
+        let mut order = Vec::from_iter(0..receivers.len());
+        order.sort_by_key(|&index| mix_bits(index as u64));
+        for _ in 0..MIN_GROWN_TREE_COUNT.div_ceil(receivers.len().max(1)) {
+            for &partition in &order {
+                for (index, count) in std::mem::take(&mut loaded_trees[partition]) {
+                    pair_counts[index] -= count;
+                }
+                let scale = compute_max_load(&pair_counts).recip();
+                let get_length = |index: usize| {
+                    let load = pair_counts[index] as f32 * byte_seconds[index] * scale;
+                    let congestion = (0..4).fold(load, |power, _| power * power);
+                    (delays[index] * (1.0 + CONGESTION_WEIGHT * congestion), 0.0)
+                };
+                let search = grow_tree(&graph, receivers[partition], self.senders, get_length);
+                let tree = self.load_tree(&graph, receivers[partition], &search.edge_indexes)?;
+                tree.iter().for_each(|&(index, count)| pair_counts[index] += count);
+                loaded_trees[partition] = tree;
+            }
+        }
+        let mut result = ShuffleTrees {
+            trees: Vec::new(),
+            members: self.partitions.receivers.clone(),
+            seconds_per_byte: f64::from(compute_max_load(&pair_counts))
+                / (receivers.len() * self.senders.len()).max(1) as f64,
+            latency_seconds: 0.0,
+            hop_count: 0,
+            graph: graph.clone(),
+        };
+        for (root, loaded_tree) in receivers.into_iter().zip(loaded_trees) {
+            let mut parents = vec![None; graph.get_index_count()];
+            let mut distances = vec![(0.0, 0); graph.get_index_count()];
+            for edge in loaded_tree.iter().rev().map(|&(index, _)| &edges[index]) {
+                let (seconds, hop_count) = distances[edge.source.index()];
+                distances[edge.target.index()] = (seconds + edge.latency_seconds, hop_count + 1);
+                result.latency_seconds = result.latency_seconds.max(seconds + edge.latency_seconds);
+                result.hop_count = result.hop_count.max(hop_count + 1);
+                parents[edge.target.index()] = Some(edge.source);
+                result.members.insert(edge.target);
+            }
+            result.trees.push(Tree { root, parents });
+        }
+        Some(result)
+    }
+
+    /// Returns the `edge_indexes` that have senders behind them, with their number, children first.
+    fn load_tree(
+        &self,
+        graph: &Graph,
+        root: NodeId,
+        edge_indexes: &[usize],
+    ) -> Option<Vec<(usize, u32)>> {
+        let mut sender_counts = vec![0; graph.get_index_count()];
+        let mut tree = Vec::with_capacity(edge_indexes.len());
+        for &index in edge_indexes.iter().rev() {
+            let edge = &graph.get_edges()[index];
+            let count =
+                sender_counts[edge.target.index()] + u32::from(self.senders.contains(edge.target));
+            sender_counts[edge.source.index()] += count;
+            tree.extend((count > 0).then_some((index, count)));
+        }
+        let sender_count =
+            sender_counts[root.index()] as usize + usize::from(self.senders.contains(root));
+        (sender_count == self.senders.len()).then_some(tree)
+    }
+}

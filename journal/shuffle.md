@@ -1,0 +1,1 @@
+# One exchange by key, to all nodes
