@@ -2,19 +2,17 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::AggregateCall;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{BLOCK_ROW_COUNT, ColumnReader, Part, Segment};
-use cutwise_types::simd::{fold_slice, map_pairs, map_slice, take_indexes};
+use cutwise_types::simd::{fold_slice, map_pairs, map_slice, take_indexes, test_any};
 use cutwise_types::{Batch, Result, find_set_indexes};
 
-use super::calls::Output;
-use super::digit::{DROPPED, add_mapped};
+use super::digit::{DROPPED, Digit, add_mapped};
 use super::domain::DomainReader;
 use super::pass::Addends;
 use super::plan::{CodedPlan, list_scanned_blocks};
 use super::time_keys::{BlockTimes, TimeTable};
-use crate::aggregate::{AlignedWords, GroupStates, is_cheap_and_total, mask_failing_rows};
+use crate::aggregate::{AlignedWords, GroupStates, mask_failing_rows};
 use crate::scan::list_columns;
 use crate::scan::part_scanner::{PartScan, get_segment};
 use crate::scan::pruning::simplify_conjuncts;
@@ -44,11 +42,8 @@ pub(in crate::scan) struct CodedAggregator<'a> {
     cell_count: usize,
     /// The lanes of each pass.
     states: Vec<AlignedWords>,
-    /// Has the calls with [`Output::General`]. Group zero gets the dropped rows.
+    /// Group zero gets the dropped rows.
     general_states: Option<GroupStates<'a>>,
-    general_columns: Vec<ColumnId>,
-    /// Whether the general calls may be evaluated for dropped rows.
-    is_total: bool,
     reservation: Reservation,
 }
 
@@ -65,12 +60,7 @@ struct OpenSegment<'a> {
 
 impl<'a> CodedAggregator<'a> {
     pub fn new(plan: &'a CodedPlan, context: &'a LocalContext) -> Self {
-        let calls = plan.calls.iter().filter(|(_, output)| matches!(output, Output::General));
-        let calls = Vec::from_iter(calls.map(|(call, _)| call));
-        let is_total = |call: &&AggregateCall| {
-            call.arguments.iter().all(is_cheap_and_total)
-                && call.filter.as_ref().is_none_or(|filter| !filter.can_fail())
-        };
+        let calls = &plan.general.calls;
         Self {
             plan,
             context,
@@ -82,8 +72,6 @@ impl<'a> CodedAggregator<'a> {
             },
             cell_count: 0,
             states: plan.passes.iter().map(|_| AlignedWords::default()).collect(),
-            general_columns: list_columns(calls.iter().flat_map(|call| call.list_expressions())),
-            is_total: calls.iter().all(is_total),
             general_states: (!calls.is_empty()).then(|| GroupStates::new(calls, true, context)),
             reservation: context.resources.memory.create_reservation(),
         }
@@ -138,17 +126,11 @@ impl<'a> CodedAggregator<'a> {
         let conjuncts = simplify_conjuncts(conjuncts.map(|(conjunct, _)| conjunct), &get_zone);
         let Some(conjuncts) = conjuncts else { return Ok(None) };
         let mut value_readers = Vec::new();
-        for id in
-            list_columns(conjuncts.iter().copied()).into_iter().chain(self.general_columns.clone())
-        {
-            match segment.open_column(id.0 as usize)? {
-                Some(reader) => value_readers.push((id, reader)),
-                None if plan
-                    .domains
-                    .iter()
-                    .any(|domain| domain.get_joined_values(id).is_some()) => {}
-                None => return Ok(None),
-            }
+        let stored_columns =
+            plan.general.columns.iter().copied().filter(|&id| plan.general.get_table(id).is_none());
+        for id in list_columns(conjuncts.iter().copied()).into_iter().chain(stored_columns) {
+            let Some(reader) = segment.open_column(id.0 as usize)? else { return Ok(None) };
+            value_readers.push((id, reader));
         }
         // With more cells than rows, clearing and reading them would cost more than a hash table.
         let new_cell_count = match limits.min_coded_row_count {
@@ -177,9 +159,7 @@ impl<'a> CodedAggregator<'a> {
         let live_rows = open.part.find_live_rows(rows.clone());
         cells.resize(rows.len(), if live_rows.is_some() { DROPPED } else { 0 });
         live_rows.into_iter().flatten().for_each(|row| cells[row as usize] = 0);
-        for (domain, digit) in &plan.digits {
-            digit.add_to_cells(open.readers[*domain].read_codes(block_index)?, cells);
-        }
+        open.apply_digits(&plan.digits, block_index, cells)?;
         for conjunct in conjuncts {
             let ids = list_columns([conjunct]);
             let values = open.read_values(plan, &ids, block_index, None)?;
@@ -237,8 +217,9 @@ impl<'a> CodedAggregator<'a> {
         if selected_count == 0 {
             return Ok(());
         }
-        let list_rows = || find_set_indexes(&map_slice(cells, |cell| cell != DROPPED));
-        let mut rows = (MAX_ROWS_PER_SELECTED_ROW * selected_count < cells.len()).then(list_rows);
+
+        let rows = (MAX_ROWS_PER_SELECTED_ROW * selected_count < cells.len())
+            .then(|| list_selected_rows(cells));
         let slots_per_cell = self.slots_per_cell as u32;
         let list_slots = |cells: &[u32]| {
             let selected_cells = rows.as_ref().map(|rows| take_indexes(cells, rows));
@@ -257,9 +238,7 @@ impl<'a> CodedAggregator<'a> {
             let mut filtered_slots = None;
             if !pass.filters.is_empty() {
                 let mut cells = cells.to_vec();
-                for (domain, digit) in &pass.filters {
-                    digit.add_to_cells(open.readers[*domain].read_codes(block_index)?, &mut cells);
-                }
+                open.apply_digits(&pass.filters, block_index, &mut cells)?;
                 filtered_slots = Some(list_slots(&cells));
             }
             let slots = filtered_slots.as_ref().unwrap_or(&slots);
@@ -284,14 +263,16 @@ impl<'a> CodedAggregator<'a> {
             }
         }
         let Some(states) = &mut self.general_states else { return Ok(()) };
-        if rows.is_none() && !self.is_total && selected_count < cells.len() {
-            rows = Some(list_rows());
-        }
-        let values = open.read_values(plan, &self.general_columns, block_index, rows.as_deref())?;
+        let (general, cells) = (&plan.general, &mut cells.to_vec()[..]);
+        open.apply_digits(&general.filters, block_index, cells)?;
+        let is_compacted =
+            rows.is_some() || !general.is_total && test_any(cells, |cell| cell == DROPPED);
+        let rows = is_compacted.then(|| list_selected_rows(cells));
+        let values = open.read_values(plan, &general.columns, block_index, rows.as_deref())?;
         let selected_cells = rows.map(|rows| take_indexes(cells, &rows));
         let groups =
             map_slice(selected_cells.as_deref().unwrap_or(cells), |cell| cell.wrapping_add(1));
-        states.add_chunk(&groups, 1 + self.cell_count, &self.general_columns, &values)
+        states.add_chunk(&groups, 1 + self.cell_count, &general.columns, &values)
     }
 
     /// Returns the keys and the results of each cell that has a row, or of the only cell if there is no
@@ -359,7 +340,23 @@ impl<'a> CodedAggregator<'a> {
     }
 }
 
+fn list_selected_rows(cells: &[u32]) -> Vec<u32> {
+    find_set_indexes(&map_slice(cells, |cell| cell != DROPPED))
+}
+
 impl OpenSegment<'_> {
+    fn apply_digits(
+        &mut self,
+        digits: &[(usize, Digit)],
+        block_index: usize,
+        cells: &mut [u32],
+    ) -> Result<()> {
+        for (domain, digit) in digits {
+            digit.add_to_cells(self.readers[*domain].read_codes(block_index)?, cells);
+        }
+        Ok(())
+    }
+
     /// Returns the `rows` of a block, or all.
     fn read_values(
         &mut self,
@@ -370,15 +367,13 @@ impl OpenSegment<'_> {
     ) -> Result<Batch> {
         let mut columns = Vec::with_capacity(ids.len());
         for &id in ids {
-            let reader = self.value_readers.iter().find(|(other, _)| *other == id);
-            let column = match reader {
-                Some((_, reader)) => reader.read_block(block_index)?,
+            let column = match plan.general.get_table(id) {
+                Some((domain, values)) => {
+                    values.take(self.readers[domain].read_codes(block_index)?)
+                }
                 None => {
-                    let mut domains = plan.domains.iter().zip(&mut self.readers);
-                    let (values, reader) = domains
-                        .find_map(|(domain, reader)| Some((domain.get_joined_values(id)?, reader)))
-                        .expect("a column is stored or joined");
-                    values.take(reader.read_codes(block_index)?)
+                    let entry = self.value_readers.iter().find(|(other, _)| *other == id);
+                    entry.expect("each stored column has a reader").1.read_block(block_index)?
                 }
             };
             columns.push(Arc::new(rows.map(|rows| column.take(rows)).unwrap_or(column)));

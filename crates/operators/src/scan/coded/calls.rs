@@ -270,7 +270,7 @@ impl<'a, 'd> PassBuilder<'a, 'd> {
 fn build_filter(domain: &mut Domain, conjunct: &Expr) -> Option<Digit> {
     let codes = domain.list_codes()?;
     let codes = domain.select_codes(conjunct, &codes)?;
-    Some(Digit::new(&codes, &vec![0; codes.len()], domain.count_codes()))
+    Some(Digit::from_selection(&codes, domain.count_codes()))
 }
 
 /// Moves those `new_lanes` to `lanes` that it lacks, and returns the index of each. Returns `None`, and

@@ -38,6 +38,11 @@ impl Digit {
         Self::Table(table)
     }
 
+    /// Keeps the ascending `codes` of `code_count`, and adds nothing.
+    pub fn from_selection(codes: &[u32], code_count: usize) -> Self {
+        Self::new(codes, &vec![0; codes.len()], code_count)
+    }
+
     /// Adds the digit of each of `codes` to its entry of `cells`.
     pub fn add_to_cells(&self, codes: &[u32], cells: &mut [u32]) {
         match *self {

@@ -121,12 +121,6 @@ impl Domain {
         Some(map_slice(&rows, |row| row != NULL_INDEX))
     }
 
-    /// Returns the value of the dimension's column `id` for each code.
-    pub fn get_joined_values(&self, id: ColumnId) -> Option<&Column> {
-        let index = self.ids.iter().rposition(|&other| other == id).filter(|&index| index > 0)?;
-        Some(&self.rows.as_ref()?.columns[index])
-    }
-
     /// Returns `None` if the domain is too large.
     pub fn build_rows(&mut self) -> Option<&Batch> {
         if self.rows.is_none() && self.max_code as usize <= self.max_value_count {

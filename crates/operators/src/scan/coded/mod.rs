@@ -9,6 +9,7 @@ mod aggregator;
 mod calls;
 mod digit;
 mod domain;
+mod general_calls;
 mod join;
 mod pass;
 mod plan;

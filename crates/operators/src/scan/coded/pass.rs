@@ -125,6 +125,10 @@ impl LaneTable {
         assert!((max_code as usize) < rows.len(), "code {max_code} has no addends");
         // SAFETY: the assertion covers every code.
         let get_addends = move |code: u32| unsafe { *rows.get_unchecked(code as usize) };
+        if size_of_val(rows) > MAX_CACHED_STATE_BYTES {
+            // The addends of a block fit the second-level cache, and this loop's misses overlap.
+            codes.iter().for_each(|&code| prefetch_value(rows, code as usize));
+        }
         if masks == [0; MAX_LANE_COUNT] {
             return update_slots::<WIDTH>(state, slots, codes, move |lanes, code| {
                 let addends = get_addends(code);

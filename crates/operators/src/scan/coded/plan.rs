@@ -12,6 +12,7 @@ use super::Dimension;
 use super::calls::{Output, PassBuilder, RowLane};
 use super::digit::Digit;
 use super::domain::Domain;
+use super::general_calls::GeneralCalls;
 use super::pass::Pass;
 use super::time_keys::TimeKeys;
 use crate::Reservation;
@@ -41,6 +42,8 @@ pub(in crate::scan) struct CodedPlan {
     pub(super) conjuncts: Vec<(Expr, bool)>,
     pub(super) calls: Vec<(AggregateCall, Output)>,
     pub(super) passes: Vec<Pass>,
+    /// Has the calls with [`Output::General`].
+    pub(super) general: GeneralCalls,
     pub(super) row_lane: RowLane,
     pub(super) key_count: usize,
     _reservation: Reservation,
@@ -76,9 +79,7 @@ impl Domains<'_> {
     pub fn find_domain(&mut self, expr: &Expr) -> Result<Option<usize>> {
         let (mut columns, mut has_time) = (Vec::new(), false);
         expr.visit(&mut |node| match (node.as_column(), self.dimension) {
-            (Some(id), Some(dimension)) if dimension.ids.contains(&id) => {
-                columns.push(dimension.column)
-            }
+            (Some(id), Some(dimension)) if self.is_joined(id) => columns.push(dimension.column),
             (id, _) => {
                 has_time |= id.is_some() && node.get_type().is_datetime();
                 columns.extend(id);
@@ -89,6 +90,11 @@ impl Domains<'_> {
             [column] if !has_time => self.open_domain(column),
             _ => Ok(None),
         }
+    }
+
+    /// Whether `id` is a column of the dimension.
+    pub fn is_joined(&self, id: ColumnId) -> bool {
+        self.dimension.is_some_and(|dimension| dimension.ids.contains(&id))
     }
 
     fn open_domain(&mut self, column: ColumnId) -> Result<Option<usize>> {
@@ -186,7 +192,13 @@ impl CodedPlan {
         let mut builder = PassBuilder::new(&mut domains, row_count);
         let calls = builder.add_calls(&aggregation.calls)?;
         let (passes, row_lane) = builder.finish();
-        let table_bytes = passes.iter().map(|pass| pass.addends.estimate_bytes());
+        let general = calls.iter().filter(|(_, output)| matches!(output, Output::General));
+        let general =
+            GeneralCalls::new(general.map(|(call, _)| call.clone()).collect(), &mut domains)?;
+        let table_bytes = passes
+            .iter()
+            .map(|pass| pass.addends.estimate_bytes())
+            .chain([general.estimate_bytes()]);
         let byte_count = domains.list.iter().map(Domain::estimate_bytes).chain(table_bytes).sum();
         let mut reservation = context.resources.memory.create_reservation();
         Ok(context.try_resize_table(&mut reservation, byte_count).then(|| Self {
@@ -198,6 +210,7 @@ impl CodedPlan {
             conjuncts,
             calls,
             passes,
+            general,
             row_lane,
             key_count: aggregation.keys.len(),
             _reservation: reservation,
