@@ -89,6 +89,14 @@ impl LazyTexts {
         }
     }
 
+    /// Returns the text of each of `rows`, or `None` if the texts are numbered or all short.
+    pub fn borrow_long_texts(&self, rows: &[u32]) -> Option<Vec<Option<&str>>> {
+        let Entries::Concatenated(texts, ranges) = &self.entries else { return None };
+        let get_text =
+            |&row: &u32| Some(&texts[ranges.get(self.codes[row as usize] as usize)?.clone()]);
+        Some(rows.iter().map(get_text).collect())
+    }
+
     pub fn take_rows(&self, rows: &[u32]) -> Column {
         let mut texts = Vec::with_capacity(rows.len());
         let mut new_codes = vec![NULL_INDEX; self.codes.len()];

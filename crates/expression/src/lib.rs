@@ -15,6 +15,7 @@ mod scalar;
 mod signature;
 mod splitting;
 mod text_buffer;
+mod text_chain;
 mod vector;
 mod zoned;
 
@@ -32,3 +33,4 @@ pub use function::{
 pub use resolve::{Signature, resolve_quantified_signature, resolve_signature};
 pub use signature::list_function_names;
 pub use splitting::split_failed_batch;
+pub use text_chain::evaluate_text_chain;

@@ -73,7 +73,7 @@ pub fn append_text(output: &mut Vec<u8>, text: &str) {
 
 pub struct TextBuffer {
     pub text: String,
-    ends: Vec<usize>,
+    pub ends: Vec<usize>,
     pub nulls: Option<Vec<bool>>,
 }
 

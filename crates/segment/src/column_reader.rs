@@ -13,7 +13,7 @@ use crate::packing::{Packing, unpack_integers, unpack_selected_integers};
 use crate::scan_dictionary::{DictionaryId, MIN_COMMON_ENTRY_COUNT};
 use crate::sparse_reader::SparseReader;
 use crate::stored_dictionary::StoredDictionary;
-use crate::{BLOCK_ROW_COUNT, ScanDictionary, Segment};
+use crate::{BLOCK_ROW_COUNT, ScanDictionary, Segment, TextBlock};
 
 /// All text blocks that one reader returns share one dictionary.
 pub struct ColumnReader<'a> {
@@ -86,13 +86,19 @@ impl<'a> ColumnReader<'a> {
         self.read_rows(block_index, None)
     }
 
-    /// Whether [`Self::read_rows`] takes less time for fewer rows.
+    /// Whether a block holds one integer for each row.
     pub fn is_packed(&self) -> bool {
-        !matches!(self.layout.format, ColumnFormat::Batches)
+        self.layout.format.is_packed()
     }
 
     /// Reads the rows of a block at the ascending `offsets`, or all its rows.
     pub fn read_rows(&self, block_index: usize, offsets: Option<&[u32]>) -> Result<Column> {
+        if let ColumnFormat::Tokens(dictionary) = &self.layout.format {
+            let block = dictionary.read_block(self.segment, &self.layout.blocks[block_index])?;
+            let rows =
+                offsets.map_or_else(|| (0..block.row_count() as u32).collect(), <[u32]>::to_vec);
+            return TextBlock::Tokens(block).take_rows(&rows);
+        }
         if !self.is_packed() {
             let block = &self.layout.blocks[block_index];
             let column = decode_single_column(&block.extent.read(self.segment)?)?;
@@ -114,8 +120,11 @@ impl<'a> ColumnReader<'a> {
     }
 
     /// Returns `None` unless the block has texts that are in no dictionary of the segment.
-    pub fn read_lazy_texts(&self, block_index: usize) -> Result<Option<LazyTexts>> {
+    pub fn read_lazy_texts(&self, block_index: usize) -> Result<Option<TextBlock>> {
         let block = &self.layout.blocks[block_index];
+        if let ColumnFormat::Tokens(dictionary) = &self.layout.format {
+            return Ok(Some(TextBlock::Tokens(dictionary.read_block(self.segment, block)?)));
+        }
         let may_be_text = matches!(block.zone.range, None | Some((Value::Text(_), _)));
         if block.packing.is_some() || !may_be_text {
             return Ok(None);
@@ -124,7 +133,7 @@ impl<'a> ColumnReader<'a> {
             Some(texts) if texts.row_count() as u64 != block.zone.row_count => {
                 Err(create_format_error())
             }
-            texts => Ok(texts),
+            texts => Ok(texts.map(TextBlock::Batch)),
         }
     }
 
@@ -227,6 +236,11 @@ impl<'a> ColumnReader<'a> {
 }
 
 impl Segment {
+    /// Whether the column, if it has texts, stores each row's text instead of an index.
+    pub fn has_long_texts(&self, column_index: usize) -> bool {
+        self.get_layout(column_index).is_some_and(|layout| !layout.format.is_packed())
+    }
+
     /// Whether the blocks of the column hold indexes into a dictionary of integers.
     pub fn has_integer_dictionary(&self, column_index: usize) -> bool {
         self.get_layout(column_index).is_some_and(|layout| {
@@ -289,7 +303,7 @@ impl BlockLayout {
     }
 }
 
-fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {
+pub(crate) fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {
     let expand_byte = |byte: u8| std::array::from_fn::<_, 8, _>(|index| byte >> index & 1 == 1);
     let mut flags = map_slice(bitmap, expand_byte).into_flattened();
     flags.truncate(bit_count);

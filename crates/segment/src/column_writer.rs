@@ -11,6 +11,7 @@ use cutwise_types::{Batch, Column, ColumnData};
 use crate::fragment_dictionary::FragmentDictionary;
 use crate::layout::{BlockLayout, ColumnFormat, ColumnLayout, Extent};
 use crate::packing::pack_integers;
+use crate::tokens::TokenWriter;
 use crate::{BLOCK_ROW_COUNT, DistinctSketch, SEGMENT_ROW_COUNT, Zone};
 
 /// A reader decodes a whole text dictionary to read any row, so its size is limited.
@@ -34,12 +35,16 @@ pub(crate) fn write_column(
     let column: &Column = specialized.as_ref().unwrap_or(column);
     let start = output.len();
     let sketch = DistinctSketch::from_column(column);
-    let (format, integers) =
+    let (mut format, integers) =
         choose_format(column, sketch.estimate_count() as usize, fragment_dictionary, output);
+    let tokens = integers.is_none().then(|| TokenWriter::new(column)).flatten();
+    if let Some(tokens) = &tokens {
+        format = ColumnFormat::Tokens(tokens.write_dictionary(output));
+    }
     let blocks: Vec<BlockLayout> = (0..column.len())
         .step_by(BLOCK_ROW_COUNT)
         .map(|first_row| first_row..column.len().min(first_row + BLOCK_ROW_COUNT))
-        .map(|rows| write_block(column, integers.as_deref(), rows, output))
+        .map(|rows| write_block(column, integers.as_deref(), tokens.as_ref(), rows, output))
         .collect();
     let mut zone = Zone::default();
     blocks.iter().for_each(|block| zone.merge(&block.zone));
@@ -94,6 +99,7 @@ fn is_dictionary_smaller(integers: &[i64], distinct_estimate: usize) -> bool {
 fn write_block(
     column: &Column,
     integers: Option<&[i64]>,
+    tokens: Option<&TokenWriter>,
     rows: Range<usize>,
     output: &mut Vec<u8>,
 ) -> BlockLayout {
@@ -103,10 +109,15 @@ fn write_block(
         (ColumnData::Text { .. }, Some(ranks)) => find_ranked_zone(&block, &ranks[rows.clone()]),
         _ => Zone::from_column(&block),
     };
-    let packing = if let Some(integers) = integers {
+    if integers.is_some() || tokens.is_some() {
         let to_byte = |bits: &[bool]| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit));
         output.extend(block.nulls.iter().flat_map(|nulls| nulls.chunks(8)).map(to_byte));
+    }
+    let packing = if let Some(integers) = integers {
         Some(pack_integers(&integers[rows], output))
+    } else if let Some(tokens) = tokens {
+        tokens.write_block(&block, output);
+        None
     } else {
         output.extend(encode_batch(&Batch::new(vec![Arc::new(block)], rows.len())));
         None

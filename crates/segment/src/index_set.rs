@@ -139,7 +139,7 @@ impl Segment {
             ColumnFormat::TextDictionary(_) => {
                 layout.sketch.estimate_count() <= MAX_PACKED_TEXT_COUNT
             }
-            ColumnFormat::Batches => false,
+            ColumnFormat::Batches | ColumnFormat::Tokens(_) => false,
         })
     }
 

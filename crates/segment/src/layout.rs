@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::packing::Packing;
 use crate::permutation::Permutation;
+use crate::tokens::TokenDictionary;
 use crate::{DistinctSketch, Segment, Zone};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,9 +54,16 @@ pub(crate) enum ColumnFormat {
     TextDictionary(Extent),
     /// Each block is a one-column batch in the link encoding.
     Batches,
+    /// Each block has the tokens of long texts.
+    Tokens(TokenDictionary),
 }
 
 impl ColumnFormat {
+    /// Whether a block holds one integer for each row.
+    pub fn is_packed(&self) -> bool {
+        !matches!(self, Self::Batches | Self::Tokens(_))
+    }
+
     pub fn has_dictionary(&self) -> bool {
         matches!(self, Self::IntegerDictionary(..) | Self::TextDictionary(_))
     }
@@ -85,7 +93,7 @@ pub(crate) enum Dictionary {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct BlockLayout {
     pub zone: Zone,
-    /// `None` in a column of [`ColumnFormat::Batches`].
+    /// `None` unless the column [is packed](ColumnFormat::is_packed).
     pub packing: Option<Packing>,
     pub extent: Extent,
 }

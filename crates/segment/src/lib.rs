@@ -27,7 +27,9 @@ mod snapshot;
 mod sparse_reader;
 mod stored_dictionary;
 mod summary;
+mod text_block;
 mod time_order;
+mod tokens;
 mod zone;
 
 pub use builder::SegmentBuilder;
@@ -49,6 +51,7 @@ pub use summary::{
     MIN_SUMMARIZED_ROW_COUNT, Period, ROWS_PER_GROUP_COST, Rollup, RollupLayout, Statistic,
     StoredStatistic, Summary,
 };
+pub use text_block::{ConcatenatedTexts, TextBlock};
 pub use time_order::{find_key_order, find_time_order};
 pub use zone::Zone;
 

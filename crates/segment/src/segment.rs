@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::index_set::IndexSet;
-use crate::layout::{ColumnFormat, ColumnLayout, Footer, RowIdLayout};
+use crate::layout::{ColumnLayout, Footer, RowIdLayout};
 use crate::permutation::Permutation;
 use crate::{ColumnReader, DistinctSketch, ScanDictionary, SegmentEncoder, Zone};
 
@@ -246,7 +246,7 @@ impl Segment {
     /// Whether the segment has the column, as packed integers.
     pub(crate) fn is_packed(&self, column_index: usize) -> bool {
         let layout = self.get_layout(column_index);
-        layout.is_some_and(|layout| !matches!(layout.format, ColumnFormat::Batches))
+        layout.is_some_and(|layout| layout.format.is_packed())
     }
 
     /// Whether a dictionary has an entry that no row uses. Only a bulk load writes such entries.

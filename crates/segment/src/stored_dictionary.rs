@@ -34,7 +34,9 @@ impl<'a> StoredDictionary<'a> {
         let (bytes, is_text) = match &layout.format {
             ColumnFormat::IntegerDictionary(_, extent) => (extent.read(segment)?, false),
             ColumnFormat::TextDictionary(extent) => (extent.read(segment)?, true),
-            ColumnFormat::Direct(_) | ColumnFormat::Batches => return Ok(None),
+            ColumnFormat::Direct(_) | ColumnFormat::Batches | ColumnFormat::Tokens(_) => {
+                return Ok(None);
+            }
         };
         let hash = xxh3_128_with_seed(&bytes, is_text.into());
         Ok(Some(Self { layout, bytes, is_text, hash }))

@@ -2,14 +2,21 @@
 
 use cutwise_types::{Error, Result, SqlState};
 
+use memchr::memmem::Finder;
+
 use super::text::find_text;
 use crate::resources::{record_work, reserve_bytes};
 
 const BYTES_PER_WILDCARD: usize = 192;
+const MAX_FINDER_COUNT: usize = 8;
+/// A prepared searcher is faster from this length of the text on.
+const MIN_FINDER_TEXT_BYTES: usize = 32;
 
 /// A pattern split at each `%` into segments, and each segment at each `_` into literals.
 pub struct LikePattern {
     segments: Vec<Vec<String>>,
+    /// For the first literal of each segment between two `%`, while there are few.
+    finders: Vec<Finder<'static>>,
 }
 
 impl LikePattern {
@@ -39,7 +46,9 @@ impl LikePattern {
         if ignores_case {
             segments.iter_mut().flatten().for_each(|literal| literal.make_ascii_lowercase());
         }
-        Ok(Self { segments })
+        let middle = segments[..segments.len() - 1].iter().skip(1).take(MAX_FINDER_COUNT);
+        let finders = middle.map(|literals| Finder::new(&literals[0]).into_owned()).collect();
+        Ok(Self { segments, finders })
     }
 
     #[inline]
@@ -49,8 +58,10 @@ impl LikePattern {
             return Ok(remainder.is_empty());
         };
         // A segment has a fixed length, so its earliest match leaves the most for the others.
-        for segment in middle {
-            let Some(next) = skip_past_segment(remainder, segment)? else { return Ok(false) };
+        for (index, segment) in middle.iter().enumerate() {
+            let Some(next) = skip_past_segment(remainder, segment, self.finders.get(index))? else {
+                return Ok(false);
+            };
             remainder = next;
         }
         Ok(strip_final_segment(remainder, last).is_some())
@@ -86,8 +97,16 @@ fn strip_final_segment<'a>(text: &'a str, literals: &[String]) -> Option<&'a str
 }
 
 #[inline]
-fn skip_past_segment<'a>(mut text: &'a str, literals: &[String]) -> Result<Option<&'a str>> {
-    while let Some(start) = find_text(text, &literals[0]) {
+fn skip_past_segment<'a>(
+    mut text: &'a str,
+    literals: &[String],
+    finder: Option<&Finder<'_>>,
+) -> Result<Option<&'a str>> {
+    let find_literal = |text: &str| match finder {
+        Some(finder) if text.len() >= MIN_FINDER_TEXT_BYTES => finder.find(text.as_bytes()),
+        _ => find_text(text, &literals[0]),
+    };
+    while let Some(start) = find_literal(text) {
         if let [literal] = literals {
             return Ok(Some(&text[start + literal.len()..]));
         }

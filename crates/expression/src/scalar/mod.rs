@@ -17,6 +17,7 @@ mod numeric_math;
 pub mod pattern;
 mod regex;
 mod regex_groups;
+mod regex_one_pass;
 mod regex_search;
 pub mod text;
 mod zoned;

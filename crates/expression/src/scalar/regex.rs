@@ -10,7 +10,8 @@ use std::str::Chars;
 use cutwise_types::{Error, Result, SqlState};
 use regex_automata::MatchKind;
 
-use super::regex_groups::{GroupMatcher, Match};
+use super::regex_groups::{GroupMatcher, Match, parse_syntax};
+use super::regex_one_pass::strip_final_wildcard;
 use super::regex_search::Searcher;
 use crate::resources::{ELEMENT_BYTES, reserve_bytes};
 
@@ -42,7 +43,9 @@ impl Regex {
         };
         translator.translate_pattern()?;
         let Translator { output: source, has_lazy_quantifier, .. } = translator;
-        let first_matcher = Searcher::new(&source, MatchKind::LeftmostFirst)?;
+        let head =
+            parse_syntax(&source).map_or(&*source, |syntax| strip_final_wildcard(&source, &syntax));
+        let first_matcher = Searcher::new(head, MatchKind::LeftmostFirst)?;
         Ok(Self {
             source,
             first_matcher,

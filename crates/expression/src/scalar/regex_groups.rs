@@ -11,7 +11,9 @@ use regex_automata::MatchKind;
 use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
 
 use super::regex::create_syntax_error;
+use super::regex_one_pass::OnePassMatcher;
 use super::regex_search::Searcher;
+use crate::resources::record_work;
 
 /// Bounds the backtracking of one match, which is quadratic in its length at worst.
 const MAX_RESCANNED_BYTES: u64 = 1 << 32;
@@ -28,17 +30,25 @@ pub struct GroupMatcher {
     source: String,
     syntax: Ast,
     whole_matcher: Searcher,
+    one_pass: Option<OnePassMatcher>,
     /// By the source of a subexpression.
     matchers: RefCell<HashMap<String, Searcher>>,
     rescanned_bytes: Cell<u64>,
 }
 
+pub fn parse_syntax(source: &str) -> Result<Ast> {
+    ast::parse::Parser::new()
+        .parse(source)
+        .map_err(|error| create_syntax_error(&error.kind().to_string()))
+}
+
 impl GroupMatcher {
     pub fn new(source: &str) -> Result<Self> {
-        let syntax = ast::parse::Parser::new().parse(source);
+        let syntax = parse_syntax(source)?;
         Ok(Self {
             source: source.to_owned(),
-            syntax: syntax.map_err(|error| create_syntax_error(&error.kind().to_string()))?,
+            one_pass: OnePassMatcher::new(source, &syntax),
+            syntax,
             whole_matcher: Searcher::new(source, MatchKind::All)?,
             matchers: RefCell::default(),
             rescanned_bytes: Cell::new(0),
@@ -47,6 +57,11 @@ impl GroupMatcher {
 
     /// The expression must have a match that starts at `start`.
     pub fn match_at(&self, text: &str, start: usize) -> Result<Match> {
+        if let Some(found) =
+            self.one_pass.as_ref().and_then(|matcher| matcher.match_at(text, start))
+        {
+            return record_work(32 + text.len() - start).map(|()| found);
+        }
         self.rescanned_bytes.set(0);
         let range =
             start..self.whole_matcher.find_longest(text, start..text.len())?.unwrap_or(start);
@@ -187,7 +202,7 @@ fn can_capture(node: &Ast) -> bool {
     }
 }
 
-fn count_groups(node: &Ast) -> usize {
+pub fn count_groups(node: &Ast) -> usize {
     match node {
         Ast::Group(group) => usize::from(group.is_capturing()) + count_groups(&group.ast),
         Ast::Repetition(repetition) => count_groups(&repetition.ast),
@@ -208,5 +223,45 @@ fn get_bounds(kind: &RepetitionKind) -> (u32, Option<u32>) {
         RepetitionKind::Range(RepetitionRange::Bounded(min_count, max_count)) => {
             (min_count, Some(max_count))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn one_pass_matches_have_the_groups_of_the_general_division() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let mut draw = |parts: &[&str]| -> String {
+            (0..rng.random_range(1..6)).map(|_| *parts.choose(&mut rng).unwrap()).collect()
+        };
+        let mut match_count = 0;
+        for _ in 0..1000 {
+            let parts = [
+                "a", "b*", "c?", "é", "(a+)", "(b|cc)", "(c*)", "(|é)", "((a)b?)", "([^ ]+) ", "|",
+                "^", "$", "(c)?",
+            ];
+            let source = draw(&parts) + &draw(&["", "", "", "", ".*", "$"]);
+            let matcher = GroupMatcher::new(&source).unwrap();
+            let Some(one_pass) = &matcher.one_pass else { continue };
+            let general = GroupMatcher { one_pass: None, ..GroupMatcher::new(&source).unwrap() };
+            for _ in 0..12 {
+                let text = draw(&["a", "b", "c", "cc", "ab", "é", " "]);
+                for (start, _) in text.char_indices() {
+                    let end = general.whole_matcher.find_longest(&text, start..text.len()).unwrap();
+                    let expected = end.map(|_| general.match_at(&text, start).unwrap());
+                    let [actual, expected] = [one_pass.match_at(&text, start), expected]
+                        .map(|found| found.map(|found| (found.range, found.groups)));
+                    match_count += usize::from(actual.is_some());
+                    assert_eq!(actual, expected, "{source} on {text} at {start}");
+                }
+            }
+        }
+        assert!(match_count > 3000, "only {match_count} texts matched");
     }
 }

@@ -29,7 +29,7 @@ pub struct Searcher {
     automata: [RefCell<Option<Automaton>>; 2],
 }
 
-fn configure_syntax() -> syntax::Config {
+pub fn configure_syntax() -> syntax::Config {
     syntax::Config::new().dot_matches_new_line(true)
 }
 

@@ -13,6 +13,7 @@ use cutwise_types::{Batch, DataType, Result};
 use super::key_encoder::{KEY_BYTES, KeyEncoder, StoredKey};
 use super::list_columns;
 use super::part_scanner::{PartScan, ScanState, get_segment};
+use super::text_chains::TextChains;
 use crate::Reservation;
 use crate::aggregate::Aggregation;
 use crate::stream::{Flow, Sink};
@@ -30,6 +31,7 @@ pub(super) struct GroupedScan<'a> {
     encoders: Vec<RefCell<KeyEncoder>>,
     /// The index of each encoder's key.
     key_indexes: Vec<usize>,
+    chains: TextChains,
     _reservation: Reservation,
 }
 
@@ -54,17 +56,32 @@ impl<'a> GroupedScan<'a> {
                 key_indexes.push(index);
             }
         }
+        let segments = Vec::from_iter(parts.iter().filter_map(|part| get_segment(part)));
+        let mut chains = TextChains::default();
+        aggregation.keys.iter_mut().for_each(|key| chains.extract_chains(key, false, &segments));
+        for call in &mut aggregation.calls {
+            let is_conditional = call.filter.is_some();
+            call.list_expressions_mut()
+                .for_each(|expr| chains.extract_chains(expr, is_conditional, &segments));
+        }
         let columns = list_columns(aggregation.list_expressions());
-        Self { scan, parts, aggregation, columns, encoders, key_indexes, _reservation: reservation }
+        Self {
+            scan,
+            parts,
+            aggregation,
+            columns,
+            encoders,
+            key_indexes,
+            chains,
+            _reservation: reservation,
+        }
     }
 
     pub fn stream_rows(&self, sink: &mut Sink<'_>) -> Result<Flow> {
         let scan = PartScan { columns: &self.columns, ..*self.scan };
-        scan.stream_with_state(
-            self.parts.iter().copied(),
-            &mut ScanState::new(&self.encoders),
-            sink,
-        )
+        let mut state = ScanState::new(&self.encoders);
+        state.chains = self.chains.clone();
+        scan.stream_with_state(self.parts.iter().copied(), &mut state, sink)
     }
 
     /// `groups` is an output of `self.aggregation`.

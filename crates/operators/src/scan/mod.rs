@@ -19,6 +19,7 @@ mod pruning;
 mod ranges;
 mod sizing;
 mod summaries;
+mod text_chains;
 
 pub use cache::{CacheStatistics, PartialCache};
 pub(crate) use coded::{aggregate_coded_join, may_join_on_codes};

@@ -3,16 +3,16 @@
 //! Zone maps skip blocks and conjuncts. A column of a block is decoded only when a conjunct needs
 //! it or some row has passed them all.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use cutwise_encoding::LazyTexts;
-use cutwise_expression::{ColumnId, Expr, evaluate_predicate};
+use cutwise_expression::{ColumnId, Expr, evaluate, evaluate_predicate};
 use cutwise_segment::{
-    BLOCK_ROW_COUNT, ColumnReader, Part, PartRows, ScanDictionary, Segment, Zone,
+    BLOCK_ROW_COUNT, ColumnReader, Part, PartRows, ScanDictionary, Segment, TextBlock, Zone,
 };
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, ColumnData, Result, find_set_indexes};
@@ -21,6 +21,7 @@ use super::code_filters::{Condition, ScanFilters, SegmentFilters};
 use super::key_encoder::{FIRST_ENCODED_COLUMN, KeyEncoder};
 use super::key_lookup::KeyLookup;
 use super::pruning::simplify_conjuncts;
+use super::text_chains::{TextChains, evaluate_on_block};
 use super::{ROW_ID_COLUMN, list_columns};
 use crate::LocalContext;
 use crate::frequencies::SampledBlock;
@@ -43,11 +44,18 @@ pub(super) struct ScanState<'a> {
     dictionaries: BTreeMap<ColumnId, ScanDictionary>,
     code_filters: ScanFilters,
     encoders: &'a [RefCell<KeyEncoder>],
+    /// The chains that the scan's columns refer to.
+    pub chains: TextChains,
 }
 
 impl<'a> ScanState<'a> {
     pub fn new(encoders: &'a [RefCell<KeyEncoder>]) -> Self {
-        Self { dictionaries: BTreeMap::new(), code_filters: ScanFilters::default(), encoders }
+        Self {
+            dictionaries: BTreeMap::new(),
+            code_filters: ScanFilters::default(),
+            encoders,
+            chains: TextChains::default(),
+        }
     }
 
     /// Returns the stored column that is read for column `id`.
@@ -279,7 +287,7 @@ struct OpenColumn<'a> {
 enum Block {
     Values(Arc<Column>),
     /// Building a text costs more than decoding it, so only the selected rows become values.
-    Texts(Rc<LazyTexts>),
+    Texts(Rc<TextBlock>),
     /// Only the selected rows, so it is not kept.
     SelectedValues(Arc<Column>),
 }
@@ -334,8 +342,14 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
             if self.count_selected_rows() > 0
                 && !self.apply_to_codes(Condition::Conjunct(conjunct))?
             {
-                let ids = list_columns([conjunct]);
-                let positions = evaluate_predicate(conjunct, &ids, &self.read_columns(&ids)?)?;
+                let mut conjunct = Cow::Borrowed(conjunct);
+                if let Some(segment) = get_segment(self.part)
+                    && !conjunct.references_only(&|id| !segment.has_long_texts(id.0 as usize))
+                {
+                    self.state.chains.extract_chains(conjunct.to_mut(), false, &[segment]);
+                }
+                let ids = list_columns([&*conjunct]);
+                let positions = evaluate_predicate(&conjunct, &ids, &self.read_columns(&ids)?)?;
                 self.narrow_selection(positions);
             }
         }
@@ -362,7 +376,7 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
             } else if row_count > 0 && !filter.is_threshold() {
                 let positions = match self.decode_block(filter.column, true)? {
                     Block::Texts(texts) => {
-                        filter.select_text_hashes(&texts.hash_rows(&self.list_selected_rows()))
+                        filter.select_text_hashes(&texts.hash_rows(&self.list_selected_rows())?)
                     }
                     Block::SelectedValues(values) => filter.select_candidates(&values)?,
                     Block::Values(_) => {
@@ -428,10 +442,18 @@ impl<'a, 'r, 's> BlockReader<'a, 'r, 's> {
 
     /// Returns the selected rows of a column.
     fn read_column(&mut self, id: ColumnId) -> Result<Arc<Column>> {
+        if let Some((chain, source)) = self.state.chains.get_chain(id).cloned() {
+            if let Block::Texts(texts) = self.decode_block(source, true)?
+                && let Some(values) = evaluate_on_block(&chain, &texts, &self.list_selected_rows())?
+            {
+                return Ok(values);
+            }
+            return evaluate(&chain, &[source], &self.read_columns(&[source])?);
+        }
         Ok(match (self.decode_block(id, self.selection.is_some())?, &self.selection) {
             (Block::Values(values), None) | (Block::SelectedValues(values), _) => values,
             (Block::Values(values), Some(rows)) => Arc::new(values.take(rows)),
-            (Block::Texts(texts), _) => Arc::new(texts.take_rows(&self.list_selected_rows())),
+            (Block::Texts(texts), _) => Arc::new(texts.take_rows(&self.list_selected_rows())?),
         })
     }
 

@@ -8,6 +8,7 @@ mod key_lookups;
 mod large_joins;
 mod limits;
 mod located_rows;
+mod long_texts;
 mod message_pass;
 mod partials;
 mod reference;

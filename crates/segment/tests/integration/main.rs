@@ -1,6 +1,7 @@
 mod dictionaries;
 #[path = "../../../encoding/tests/integration/random_rows.rs"]
 mod random_rows;
+mod tokens;
 
 use std::sync::Arc;
 

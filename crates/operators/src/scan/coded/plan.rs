@@ -195,6 +195,16 @@ impl CodedPlan {
         let general = calls.iter().filter(|(_, output)| matches!(output, Output::General));
         let general =
             GeneralCalls::new(general.map(|(call, _)| call.clone()).collect(), &mut domains)?;
+        // The general scan evaluates functions of long texts without building those.
+        let other_conjuncts =
+            conjuncts.iter().filter(|(_, is_coded)| !is_coded).map(|(conjunct, _)| conjunct);
+        let reads_long_texts =
+            |id: &ColumnId| segments.iter().any(|segment| segment.has_long_texts(id.0 as usize));
+        if !is_forced
+            && list_columns(other_conjuncts).iter().chain(&general.columns).any(reads_long_texts)
+        {
+            return Ok(None);
+        }
         let table_bytes = passes
             .iter()
             .map(|pass| pass.addends.estimate_bytes())
