@@ -12,7 +12,7 @@ use cutwise_types::{Batch, Error, Result};
 
 use crate::aggregate::{Aggregation, Aggregator, stream_aggregate, stream_first_groups};
 use crate::collector::collect_rows;
-use crate::join::stream_join;
+use crate::join::{stream_cyclic_join, stream_join};
 use crate::relation::get_column_ids;
 use crate::runtime_filter::{KeySelection, RuntimeFilter, find_source_column, translate_filters};
 use crate::scan::ScanPipeline;
@@ -178,7 +178,14 @@ fn run_operator(
                 })
             })
         }
-        Plan::Join(join) => stream_join(join, [inputs[0], inputs[1]], context, filters, sink),
+        Plan::Join(join) => {
+            if let [Input::Plan(_), Input::Plan(_)] = inputs
+                && let Some(flow) = stream_cyclic_join(plan, context, sink)?
+            {
+                return Ok(flow);
+            }
+            stream_join(join, [inputs[0], inputs[1]], context, filters, sink)
+        }
         Plan::Aggregate(aggregate) => {
             stream_aggregate(aggregate, inputs[0], context, filters, sink)
         }

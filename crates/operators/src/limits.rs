@@ -24,6 +24,8 @@ pub struct OperatorLimits {
     pub(crate) min_coded_row_count: usize,
     /// The most combinations of keys that such an aggregate holds at once.
     pub(crate) coded_cell_count: usize,
+    /// Whether each cycle of joins runs as one operator, even if binary joins are faster.
+    pub(crate) forces_cyclic_joins: bool,
     /// The fewest rows that are worth a slice of an aggregate.
     pub(crate) slice_row_count: usize,
     /// The threads for which an aggregate is sliced, or `None` for one more than the idle cores.
@@ -44,6 +46,7 @@ impl OperatorLimits {
             ordered_state_row_count: 1 << 23,
             min_coded_row_count: 1 << 17,
             coded_cell_count: 1 << 21,
+            forces_cyclic_joins: false,
             slice_row_count: 1 << 19,
             thread_count: None,
         }
@@ -72,10 +75,15 @@ impl OperatorLimits {
         }
     }
 
-    /// Aggregates a scan of any size on its codes, in at most `cell_count` cells. Only tests should
-    /// call it.
-    pub fn force_codes(self, cell_count: usize) -> Self {
-        Self { min_coded_row_count: 0, coded_cell_count: cell_count, ..self }
+    /// Aggregates a scan of any size on its codes, in at most `cell_count` cells, and runs each cycle of
+    /// joins as one operator. Only tests should call it.
+    pub fn force_fusion(self, cell_count: usize) -> Self {
+        Self {
+            min_coded_row_count: 0,
+            coded_cell_count: cell_count,
+            forces_cyclic_joins: true,
+            ..self
+        }
     }
 
     /// Makes every operator use the time order of any input, and give that up beyond

@@ -90,7 +90,7 @@ impl<'a> Aggregator<'a> {
     }
 
     /// Returns the keys of `chunk`, followed by the columns that the calls read.
-    pub(super) fn evaluate_rows(&self, columns: &[ColumnId], chunk: &Batch) -> Result<Batch> {
+    pub fn evaluate_rows(&self, columns: &[ColumnId], chunk: &Batch) -> Result<Batch> {
         let keys = self.keys.iter().map(|key| {
             evaluate_constant_bucket(key, columns, chunk)
                 .map_or_else(|| evaluate(key, columns, chunk), Ok)
@@ -113,7 +113,7 @@ impl<'a> Aggregator<'a> {
     }
 
     /// Returns the output for `rows` as if each were a group of its own.
-    pub(super) fn aggregate_singly(&self, rows: &Batch) -> Result<Batch> {
+    pub fn aggregate_singly(&self, rows: &Batch) -> Result<Batch> {
         let [mut output, inputs] = self.split_rows(rows);
         let groups = Vec::from_iter(0..rows.row_count as u32);
         let mut states = GroupStates::new(self.calls, true, self.context);

@@ -6,6 +6,7 @@
 
 mod band;
 mod batch_search;
+mod cyclic;
 mod estimate;
 mod nearest;
 mod ordered_probe;
@@ -19,6 +20,7 @@ mod time_limit;
 use cutwise_algebra::{Join, JoinKey, JoinKind, Ranking};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Batch, Result};
+pub(crate) use cyclic::stream_cyclic_join;
 pub(crate) use estimate::estimate_row_count;
 use estimate::estimate_row_counts;
 pub(crate) use nearest::{select_nearest, stream_nearest};

@@ -88,12 +88,12 @@ pub fn check_plan(plan: &Plan, contexts: &[LocalContext; 2], seed: u64) -> usize
     );
     for (index, cell_count) in [(0, 1 << 16), (1, 1 << 16), (seed as usize % 2, 40)] {
         let mut context = contexts[index].clone();
-        context.resources.limits = context.resources.limits.force_codes(cell_count);
+        context.resources.limits = context.resources.limits.force_fusion(cell_count);
         // A cached partial of an earlier run would hide the codes.
         context.resources.cache = Arc::new(PartialCache::new(index << 20));
         assert!(
             to_rows(execute_local(plan, &context)) == actual,
-            "seed {seed}: depends on the use of codes:\n{plan}"
+            "seed {seed}: depends on codes or cyclic joins:\n{plan}"
         );
     }
     for mut context in [contexts[0].clone(), spilling_context, ordered_context] {

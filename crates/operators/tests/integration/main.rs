@@ -1,5 +1,6 @@
 mod code_filters;
 mod codes;
+mod cyclic_joins;
 mod differential;
 mod exact_sums;
 mod generator;
