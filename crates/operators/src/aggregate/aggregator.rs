@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cutwise_algebra::AggregateCall;
-use cutwise_expression::{ColumnId, Expr, evaluate};
+use cutwise_algebra::{AggregateCall, AggregateFunction};
+use cutwise_expression::{ColumnId, Expr, Function, evaluate};
 use cutwise_types::simd::find_min_max;
-use cutwise_types::{Batch, Column, ColumnData, Error, Result, find_set_indexes};
+use cutwise_types::{Batch, Column, ColumnData, DataType, Error, Result, find_set_indexes};
 
-use super::{Aggregation, GroupStates};
+use super::{Aggregation, GroupStates, build_counts};
 use crate::keys::{ABSENT, HashFilter, KeyTable};
 use crate::relation::take_indexes;
 use crate::scan::find_monotone_source;
@@ -115,6 +115,12 @@ impl<'a> Aggregator<'a> {
     /// Returns the output for `rows` as if each were a group of its own.
     pub fn aggregate_singly(&self, rows: &Batch) -> Result<Batch> {
         let [mut output, inputs] = self.split_rows(rows);
+        let results =
+            self.calls.iter().map(|call| copy_argument(call, &self.input_columns, &inputs));
+        if let Some(results) = results.collect::<Option<Vec<_>>>() {
+            output.columns.extend(results);
+            return Ok(output);
+        }
         let groups = Vec::from_iter(0..rows.row_count as u32);
         let mut states = GroupStates::new(self.calls, true, self.context);
         states.add_chunk(&groups, groups.len(), &self.input_columns, &inputs)?;
@@ -237,6 +243,23 @@ impl Overflow<'_> {
         let groups = table.find_ids(&keys.take(&candidates));
         candidates.into_iter().zip(groups).filter(|&(_, group)| group != ABSENT).unzip()
     }
+}
+
+/// Returns the result of `call` for each of `rows` alone, if that needs no accumulator.
+fn copy_argument(call: &AggregateCall, columns: &[ColumnId], rows: &Batch) -> Option<Arc<Column>> {
+    use AggregateFunction::{Count, Max, Min, Sum};
+    let argument = match (call.function, &call.arguments[..], &call.filter) {
+        (Count, [], None) => {
+            return Some(Arc::new(build_counts(vec![1; rows.row_count], &call.data_type)));
+        }
+        (Min | Max, [argument], None) => return evaluate(argument, columns, rows).ok(),
+        (Sum, [argument], None) if call.data_type == DataType::Numeric(None) => argument,
+        _ => return None,
+    };
+    // A quotient is summed faster than it is evaluated.
+    (!matches!(argument.as_call(), Some((Function::Divide, _)))).then_some(())?;
+    let values = evaluate(&argument.clone().cast_to(DataType::Numeric(None)), columns, rows).ok();
+    values.filter(|values| matches!(values.data, ColumnData::Decimal { .. }))
 }
 
 /// Evaluates a time bucket such as `date_trunc('day', time)` only on the least and the greatest

@@ -78,7 +78,28 @@ fn list_calls(fields: &[Field]) -> Vec<AggregateCall> {
         Expr::call(Function::Multiply, vec![left.clone(), right.clone()], data_type)
     };
     let converted = decimal.clone().cast_to(DataType::Double);
+    let select = |condition: usize, value: &Expr, default: Value| {
+        let default = Expr::literal(default, value.get_type().clone());
+        let condition = Expr::predicate(
+            Function::Less,
+            vec![
+                columns[condition].clone(),
+                Expr::literal(
+                    Value::Integer(9 << (30 - 30 * condition)),
+                    columns[condition].get_type().clone(),
+                ),
+            ],
+        );
+        Expr::call(
+            Function::Case,
+            vec![condition, value.clone(), default],
+            value.get_type().clone(),
+        )
+    };
     let summands = [
+        (select(1, &decimal, Value::Numeric(0.into())), NUMERIC),
+        (select(0, &key, Value::Integer(-3)), DataType::BigInt),
+        (select(1, &float, Value::Null), DataType::ExactFloat),
         (key, DataType::BigInt),
         (multiply(&float, &float, DataType::ExactFloat), DataType::ExactFloat),
         (multiply(&float, &converted, DataType::ExactFloat), DataType::ExactFloat),
@@ -119,7 +140,16 @@ fn generate_plan(generator: &mut Generator) -> Plan {
     let mut calls =
         Vec::from_iter(list_calls(&fields).sample(&mut generator.rng, call_count).cloned());
     for call in &mut calls {
-        call.filter = generator.rng.random_bool(0.3).then(|| generator.generate_predicate(&fields));
+        let weekday = list_keys(&fields).swap_remove(fields.len() + 2);
+        let is_friday = Expr::predicate(
+            Function::Equal,
+            vec![weekday, Expr::literal(Value::Numeric(5.into()), NUMERIC)],
+        );
+        let conjuncts = [(0.3, generator.generate_predicate(&fields)), (0.15, is_friday)];
+        let conjuncts =
+            conjuncts.into_iter().filter(|(share, _)| generator.rng.random_bool(*share));
+        call.filter = Some(Expr::join_conjuncts(conjuncts.map(|(_, conjunct)| conjunct)))
+            .filter(|filter| !filter.is_true());
     }
     let (keys, calls) = ((100..).map(ColumnId).zip(keys), (200..).map(ColumnId).zip(calls));
     input.aggregate(keys.collect(), calls.collect())

@@ -7,15 +7,17 @@ use cutwise_segment::{BLOCK_ROW_COUNT, ColumnReader, Part, Segment};
 use cutwise_types::simd::{fold_slice, map_pairs, map_slice, take_indexes, test_any};
 use cutwise_types::{Batch, Result, find_set_indexes};
 
-use super::digit::{DROPPED, Digit, add_mapped};
+use super::digit::{DROPPED, DigitSource, add_mapped};
 use super::domain::DomainReader;
 use super::pass::Addends;
 use super::plan::{CodedPlan, list_scanned_blocks};
-use super::time_keys::{BlockTimes, TimeTable};
+use super::time_digit::{BlockTimes, TimeAddends, TimeKeyTable};
 use crate::aggregate::{AlignedWords, GroupStates, mask_failing_rows};
+use crate::relation::evaluate_all;
 use crate::scan::list_columns;
 use crate::scan::part_scanner::{PartScan, get_segment};
-use crate::scan::pruning::simplify_conjuncts;
+use crate::scan::partials::list_positions;
+use crate::scan::pruning::{PruningResult, decide_predicate, simplify_conjuncts};
 use crate::{LocalContext, Reservation};
 
 /// With few cells for each time, an addition would wait for an earlier one's store. So each cell then
@@ -36,7 +38,7 @@ const ROW_OFFSETS: [u32; BLOCK_ROW_COUNT] = {
 pub(in crate::scan) struct CodedAggregator<'a> {
     plan: &'a CodedPlan,
     context: &'a LocalContext,
-    times: Option<TimeTable<'a>>,
+    times: Option<TimeKeyTable>,
     slots_per_cell: usize,
     /// The cells that `states` has.
     cell_count: usize,
@@ -56,6 +58,13 @@ struct OpenSegment<'a> {
     /// The conjuncts that neither a digit nor the segment's zone map decides.
     conjuncts: Vec<&'a Expr>,
     max_cell_count: usize,
+    /// For each filter on a time, an entry for each block from the current one on, in descending order.
+    /// It is empty if all rows of the segment pass.
+    filter_times: Vec<Vec<Option<BlockTimes>>>,
+    /// The same for the keys.
+    key_times: Vec<Option<BlockTimes>>,
+    /// The addends of each filter on a time in the current block.
+    filter_addends: Vec<TimeAddends>,
 }
 
 impl<'a> CodedAggregator<'a> {
@@ -64,7 +73,7 @@ impl<'a> CodedAggregator<'a> {
         Self {
             plan,
             context,
-            times: plan.time_keys.as_ref().map(TimeTable::new),
+            times: plan.time_keys.as_ref().map(|(_, keys)| TimeKeyTable::new(keys)),
             slots_per_cell: if plan.time_stride <= MAX_REPLICATED_STRIDE {
                 SLOTS_PER_CELL
             } else {
@@ -93,15 +102,13 @@ impl<'a> CodedAggregator<'a> {
             return Ok(part.row_count());
         }
         let Some(mut open) = self.open_segment(part, segment)? else { return Ok(0) };
-        let times = match &mut self.times {
-            Some(times) => times.describe_blocks(segment, &blocks),
-            None => Some(vec![None; blocks.len()]),
-        };
-        let Some(times) = times else { return Ok(0) };
+        if self.describe_times(&mut open, &blocks).is_none() {
+            return Ok(0);
+        }
         let mut cells = Vec::new();
-        for (block_index, times) in blocks.into_iter().zip(times) {
+        for block_index in blocks {
             context.check_cancellation()?;
-            if !self.compute_cells(&mut open, (block_index, times), &mut cells)? {
+            if !self.compute_cells(&mut open, block_index, &mut cells)? {
                 return Ok(block_index * BLOCK_ROW_COUNT);
             }
             self.add_block(&mut open, block_index, &cells)?;
@@ -138,7 +145,36 @@ impl<'a> CodedAggregator<'a> {
             _ => plan.time_stride + segment.row_count() / self.slots_per_cell,
         };
         let max_cell_count = limits.coded_cell_count.min(self.cell_count + new_cell_count);
-        Ok(Some(OpenSegment { part, segment, readers, value_readers, conjuncts, max_cell_count }))
+        Ok(Some(OpenSegment {
+            part,
+            segment,
+            readers,
+            value_readers,
+            conjuncts,
+            max_cell_count,
+            filter_times: Vec::new(),
+            key_times: Vec::new(),
+            filter_addends: Vec::new(),
+        }))
+    }
+
+    /// Returns `None` if the segment needs the general operators.
+    fn describe_times(&mut self, open: &mut OpenSegment<'_>, blocks: &[usize]) -> Option<()> {
+        let (plan, segment, blocks) =
+            (self.plan, open.segment, Vec::from_iter(blocks.iter().rev().copied()));
+        for filter in &plan.time_filters {
+            let outcome = decide_predicate(&filter.exprs[0], &|id| segment.get_zone(id.0 as usize));
+            open.filter_times.push(match outcome {
+                PruningResult::AllRows => Vec::new(),
+                _ => filter
+                    .describe_blocks(segment, &blocks, &mut |times| filter.test_times(times))?,
+            });
+        }
+        if let Some((times, (_, keys))) = self.times.as_mut().zip(plan.time_keys.as_ref()) {
+            let map_times = &mut |values: &Batch| times.map_times(keys, plan.time_stride, values);
+            open.key_times = keys.describe_blocks(segment, &blocks, map_times)?;
+        }
+        Some(())
     }
 
     /// Returns false if the block needs the general operators. An error of an expression may come from
@@ -146,12 +182,27 @@ impl<'a> CodedAggregator<'a> {
     fn compute_cells(
         &mut self,
         open: &mut OpenSegment<'_>,
-        block: (usize, Option<BlockTimes>),
+        block_index: usize,
         cells: &mut Vec<u32>,
     ) -> Result<bool> {
-        let (plan, segment, block_index) = (self.plan, open.segment, block.0);
+        let (plan, segment, key_times) = (self.plan, open.segment, open.key_times.pop().flatten());
         let rows = segment.get_block_rows(block_index);
         cells.clear();
+        open.filter_addends.clear();
+        for (filter, times) in plan.time_filters.iter().zip(&mut open.filter_times) {
+            let addends = match times.pop() {
+                Some(times) => filter.read_addends(segment, block_index, times, &mut |times| {
+                    filter.test_times(times)
+                })?,
+                None => Some(TimeAddends::Constant(0)),
+            };
+            let Some(addends) = addends else { return Ok(false) };
+            open.filter_addends.push(addends);
+        }
+        let drops_all_rows = |digit: &DigitSource| matches!(*digit, DigitSource::Time(index) if open.filter_addends[index].drops_all_rows());
+        if plan.digits.iter().any(drops_all_rows) {
+            return Ok(true);
+        }
         let get_zone = |id: ColumnId| segment.get_block_zone(id.0 as usize, block_index);
         let Some(conjuncts) = simplify_conjuncts(open.conjuncts.iter().copied(), &get_zone) else {
             return Ok(true);
@@ -171,10 +222,13 @@ impl<'a> CodedAggregator<'a> {
             add_mapped(&is_dropped, cells, |is_dropped| if is_dropped { DROPPED } else { 0 });
         }
         let mut cell_count = plan.time_stride;
-        if let Some(times) = &mut self.times {
-            if !times.add_to_cells(segment, block, plan.time_stride as u32, cells)? {
+        if let Some((times, (_, keys))) = self.times.as_mut().zip(plan.time_keys.as_ref()) {
+            let map_times = &mut |values: &Batch| times.map_times(keys, plan.time_stride, values);
+            let Some(addends) = keys.read_addends(segment, block_index, key_times, map_times)?
+            else {
                 return Ok(false);
-            }
+            };
+            addends.add_to_cells(cells);
             cell_count *= times.table.key_count();
         }
         Ok(cell_count <= self.cell_count
@@ -325,12 +379,15 @@ impl<'a> CodedAggregator<'a> {
             keys.extend(digit.indexes.iter().copied().zip(digit.values.take(&ids).columns));
             remainders = quotients;
         }
-        if let Some(times) = &self.times {
-            let indexes = times.keys.keys.iter().map(|(index, _)| *index);
-            keys.extend(indexes.zip(times.table.build_keys().take(&remainders).columns));
+        if let Some((times, (indexes, _))) = self.times.as_ref().zip(plan.time_keys.as_ref()) {
+            keys.extend(
+                indexes.iter().copied().zip(times.table.build_keys().take(&remainders).columns),
+            );
         }
         keys.sort_by_key(|(index, _)| *index);
-        let columns = keys.into_iter().map(|(_, column)| column).chain(results).collect();
+        let results = Batch::new(results.collect(), cells.len());
+        let results = evaluate_all(&plan.outputs, &list_positions(0..plan.calls.len()), &results)?;
+        let columns = keys.into_iter().map(|(_, column)| column).chain(results.columns).collect();
         // The lanes keep their pages, and the reservation covers the output.
         let mut states = std::mem::take(&mut self.states);
         states.iter_mut().for_each(|state| state.resize(0));
@@ -347,12 +404,17 @@ fn list_selected_rows(cells: &[u32]) -> Vec<u32> {
 impl OpenSegment<'_> {
     fn apply_digits(
         &mut self,
-        digits: &[(usize, Digit)],
+        digits: &[DigitSource],
         block_index: usize,
         cells: &mut [u32],
     ) -> Result<()> {
-        for (domain, digit) in digits {
-            digit.add_to_cells(self.readers[*domain].read_codes(block_index)?, cells);
+        for source in digits {
+            match source {
+                DigitSource::Codes { domain, digit } => {
+                    digit.add_to_cells(self.readers[*domain].read_codes(block_index)?, cells)
+                }
+                DigitSource::Time(index) => self.filter_addends[*index].add_to_cells(cells),
+            }
         }
         Ok(())
     }

@@ -10,12 +10,13 @@ use cutwise_types::{Column, ColumnData, ExactFloat, LIMB_BIT_COUNT, Numeric, Res
 use dashu_base::BitTest;
 use dashu_int::IBig;
 
-use super::digit::Digit;
+use super::digit::{Digit, DigitSource};
 use super::domain::Domain;
 use super::pass::{
     Addends, COUNT_LANE, Lane, LaneTable, MAX_LANE, MAX_LANE_COUNT, MIN_LANE, Pass, SUM_LANE,
 };
 use super::plan::Domains;
+use super::time_digit::reads_time;
 use crate::aggregate::{build_counts, extract_limb};
 use crate::keys::compare_representations;
 use crate::scan::summaries::find_exact_source;
@@ -102,10 +103,17 @@ impl<'a, 'd> PassBuilder<'a, 'd> {
             let build_test = |value| Expr::predicate(Function::IsNotNull, vec![value]);
             conjuncts.extend(argument.take().map(build_test));
         }
-        let Some(source) = argument.as_ref().or(conjuncts.last()) else {
+        let source = argument.as_ref().filter(|argument| !argument.is_constant());
+        let source = source.or_else(|| conjuncts.iter().rfind(|conjunct| !reads_time(conjunct)));
+        let domain = source.map(|source| self.domains.find_domain(source)).transpose()?;
+        if argument.is_none() && conjuncts.is_empty() {
             return Ok(Output::RowCount);
+        }
+        // A count with only filters on a time reads no domain.
+        let Some(domain) = domain.unwrap_or(argument.is_none().then_some(usize::MAX)) else {
+            return Ok(Output::General);
         };
-        let Some(domain) = self.domains.find_domain(source)? else { return Ok(Output::General) };
+        let has_source = source.is_some();
         let (mut own_conjuncts, mut other_conjuncts, mut filters) =
             (Vec::new(), Vec::new(), Vec::new());
         for conjunct in conjuncts {
@@ -115,7 +123,11 @@ impl<'a, 'd> PassBuilder<'a, 'd> {
                     if let Some(filter) =
                         build_filter(&mut self.domains.list[index], &conjunct) =>
                 {
-                    filters.push((index, filter));
+                    filters.push(DigitSource::Codes { domain: index, digit: filter });
+                    other_conjuncts.push(conjunct);
+                }
+                None if let Some(filter) = self.domains.add_time_filter(&conjunct) => {
+                    filters.push(filter);
                     other_conjuncts.push(conjunct);
                 }
                 _ => return Ok(Output::General),
@@ -123,6 +135,9 @@ impl<'a, 'd> PassBuilder<'a, 'd> {
         }
         let pass = Pass { domain, filters, addends: Addends::Rows };
         let draft = PassDraft { conjuncts: other_conjuncts, pass, lanes: Vec::new() };
+        if !has_source {
+            return Ok(Output::Count { pass: self.add_pass(draft, Addends::Rows), lane: 0 });
+        }
         let column = self.domains.list[domain].column;
         let is_null_test = |conjunct: &Expr| matches!(conjunct.as_call(), Some((Function::IsNotNull, [operand])) if operand.as_column() == Some(column));
         let is_plain = own_conjuncts.iter().all(is_null_test);
@@ -175,7 +190,7 @@ impl<'a, 'd> PassBuilder<'a, 'd> {
                 lanes => Pass { addends: Addends::Table(LaneTable::new(lanes)), ..draft.pass },
             }));
         let row_lane = row_lane.unwrap_or_else(|| {
-            passes.push(Pass { domain: 0, filters: Vec::new(), addends: Addends::Rows });
+            passes.push(Pass { domain: usize::MAX, filters: Vec::new(), addends: Addends::Rows });
             (passes.len() - 1, 0)
         });
         (passes, row_lane)

@@ -6,6 +6,16 @@ use cutwise_types::simd::run_vectorized;
 /// The cell of a row that fails a filter. Sums of digits saturate at it.
 pub(super) const DROPPED: u32 = u32::MAX;
 
+/// Drops some rows, and may add to the cells of the others.
+pub(super) enum DigitSource {
+    Codes {
+        domain: usize,
+        digit: Digit,
+    },
+    /// An index into the plan's filters on a time.
+    Time(usize),
+}
+
 /// Maps each code of a domain to its addend of the cell, or to [`DROPPED`].
 pub(super) enum Digit {
     /// Keeps `count` codes from `first_code` on, whose addends are the multiples of `stride`.

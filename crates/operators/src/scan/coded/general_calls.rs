@@ -6,7 +6,7 @@ use cutwise_algebra::AggregateCall;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Column, ColumnData, Result};
 
-use super::digit::Digit;
+use super::digit::{Digit, DigitSource};
 use super::plan::Domains;
 use crate::aggregate::is_cheap_and_total;
 use crate::scan::list_columns;
@@ -17,8 +17,7 @@ const FIRST_TABLE_COLUMN: u32 = 1 << 29;
 #[derive(Default)]
 pub(super) struct GeneralCalls {
     pub calls: Vec<AggregateCall>,
-    /// With the index of each one's domain.
-    pub filters: Vec<(usize, Digit)>,
+    pub filters: Vec<DigitSource>,
     tables: Vec<Table>,
     /// The stored columns and the tables that `calls` read.
     pub columns: Vec<ColumnId>,
@@ -60,8 +59,9 @@ impl GeneralCalls {
             rewriter.extract_tables(expr)?;
         }
         let Rewriter { domains, selections, tables } = rewriter;
-        let filters = selections.into_iter().map(|(domain, codes)| {
-            (domain, Digit::from_selection(&codes, domains.list[domain].count_codes()))
+        let filters = selections.into_iter().map(|(domain, codes)| DigitSource::Codes {
+            domain,
+            digit: Digit::from_selection(&codes, domains.list[domain].count_codes()),
         });
         let is_total = |call: &AggregateCall| {
             call.arguments.iter().all(is_cheap_and_total)

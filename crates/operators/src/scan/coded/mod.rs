@@ -6,6 +6,7 @@
 //! rows that this cannot handle. journal/coded-aggregates.md has the measurements.
 
 mod aggregator;
+mod branches;
 mod calls;
 mod digit;
 mod domain;
@@ -13,7 +14,7 @@ mod general_calls;
 mod join;
 mod pass;
 mod plan;
-mod time_keys;
+mod time_digit;
 
 use std::sync::Arc;
 
@@ -128,10 +129,10 @@ struct Buckets {
 
 impl Buckets {
     fn new(plan: &CodedPlan, scan: &PartScan<'_>, parts: &[&Part]) -> Option<Self> {
-        let time_keys = plan.time_keys.as_ref()?;
-        let (key_index, key) = time_keys
-            .keys
+        let (indexes, time_keys) = plan.time_keys.as_ref()?;
+        let (key_index, key) = indexes
             .iter()
+            .zip(&time_keys.exprs)
             .find(|(_, key)| find_monotone_source(key).is_some() && key.get_type().is_datetime())?;
         let column = time_keys.column;
         let find_range = |part: &&Part| {

@@ -4,7 +4,7 @@
 
 use cutwise_types::simd::{fold_slice, prefetch_value, run_vectorized};
 
-use super::digit::Digit;
+use super::digit::DigitSource;
 use crate::aggregate::AlignedWords;
 
 pub(super) const MAX_LANE_COUNT: usize = 8;
@@ -20,10 +20,9 @@ const MAX_CACHED_STATE_BYTES: usize = 256 << 10;
 const PREFETCH_DISTANCE: usize = 48;
 
 pub(super) struct Pass {
-    /// The index of the domain whose codes the pass reads.
+    /// The index of the domain whose codes the pass reads, unless it only counts rows.
     pub domain: usize,
-    /// With the index of each one's domain.
-    pub filters: Vec<(usize, Digit)>,
+    pub filters: Vec<DigitSource>,
     pub addends: Addends,
 }
 

@@ -9,12 +9,13 @@ use cutwise_types::simd::{map_slice, take_indexes, test_any};
 use cutwise_types::{Batch, Column, ColumnData, Result, is_negative_zero};
 
 use super::Dimension;
+use super::branches::split_branches;
 use super::calls::{Output, PassBuilder, RowLane};
-use super::digit::Digit;
+use super::digit::{Digit, DigitSource};
 use super::domain::Domain;
 use super::general_calls::GeneralCalls;
 use super::pass::Pass;
-use super::time_keys::TimeKeys;
+use super::time_digit::{TimeDigit, reads_time};
 use crate::Reservation;
 use crate::aggregate::Aggregation;
 use crate::keys::KeyTable;
@@ -31,16 +32,20 @@ const MAX_SELECTIVITY_RATIO: f64 = 16.0;
 
 pub(in crate::scan) struct CodedPlan {
     pub(super) domains: Vec<Domain>,
-    /// With the index of each one's domain.
-    pub(super) digits: Vec<(usize, Digit)>,
+    /// The filters on a time come first.
+    pub(super) digits: Vec<DigitSource>,
+    pub(super) time_filters: Vec<TimeDigit>,
     /// In ascending order of significance.
     pub(super) key_digits: Vec<KeyDigit>,
     /// The product of their radixes. The time keys are the most significant digit.
     pub(super) time_stride: usize,
-    pub(super) time_keys: Option<TimeKeys>,
+    /// With the index of each among all keys.
+    pub(super) time_keys: Option<(Vec<usize>, TimeDigit)>,
     /// All conjuncts, each with whether a digit applies it.
     pub(super) conjuncts: Vec<(Expr, bool)>,
     pub(super) calls: Vec<(AggregateCall, Output)>,
+    /// See [`split_branches`].
+    pub(super) outputs: Vec<Expr>,
     pub(super) passes: Vec<Pass>,
     /// Has the calls with [`Output::General`].
     pub(super) general: GeneralCalls,
@@ -57,9 +62,10 @@ pub(super) struct KeyDigit {
     pub values: Batch,
 }
 
-/// The domains that a plan has needed so far.
+/// The domains and the filters on a time that a plan has needed so far.
 pub(super) struct Domains<'a> {
     pub list: Vec<Domain>,
+    time_filters: Vec<TimeDigit>,
     segments: &'a [&'a Segment],
     dimension: Option<&'a Dimension>,
     max_value_count: usize,
@@ -90,6 +96,19 @@ impl Domains<'_> {
             [column] if !has_time => self.open_domain(column),
             _ => Ok(None),
         }
+    }
+
+    /// Returns `None` unless `conjunct` reads only one stored time.
+    pub fn add_time_filter(&mut self, conjunct: &Expr) -> Option<DigitSource> {
+        let index = self.time_filters.iter().position(|filter| filter.exprs[0] == *conjunct);
+        index
+            .or_else(|| {
+                let filter = TimeDigit::new(vec![conjunct.clone()])
+                    .filter(|filter| !self.is_joined(filter.column))?;
+                self.time_filters.push(filter);
+                Some(self.time_filters.len() - 1)
+            })
+            .map(DigitSource::Time)
     }
 
     /// Whether `id` is a column of the dimension.
@@ -150,8 +169,13 @@ impl CodedPlan {
             return Ok(None);
         }
         let max_value_count = if is_forced { usize::MAX } else { row_count / ROWS_PER_VALUE };
-        let mut domains =
-            Domains { list: Vec::new(), segments: &segments, dimension, max_value_count };
+        let mut domains = Domains {
+            list: Vec::new(),
+            time_filters: Vec::new(),
+            segments: &segments,
+            dimension,
+            max_value_count,
+        };
         let mut drafts = BTreeMap::new();
         let Some(key_share) = restrict_keys(scan.filters, &mut domains, &mut drafts)? else {
             return Ok(None);
@@ -166,13 +190,12 @@ impl CodedPlan {
                 None => time_keys.push((index, key.clone())),
             }
         }
-        let time_keys = match list_columns(time_keys.iter().map(|(_, key)| key))[..] {
-            _ if time_keys.is_empty() => None,
-            [column] if time_keys.iter().all(|(_, key)| is_function_of_time(key)) => {
-                Some(TimeKeys::new(column, time_keys))
-            }
-            _ => return Ok(None),
+        let (indexes, time_keys): (Vec<usize>, _) = time_keys.into_iter().unzip();
+        let time_keys = match TimeDigit::new(time_keys) {
+            None if !indexes.is_empty() => return Ok(None),
+            keys => keys.map(|keys| (indexes, keys)),
         };
+        let mut digits = Vec::new();
         let mut conjuncts = Vec::new();
         for &conjunct in scan.conjuncts {
             let outcome = domains.find_domain(conjunct)?.and_then(|index| {
@@ -180,17 +203,20 @@ impl CodedPlan {
                     |domain: &mut Domain, codes: &[u32]| domain.select_codes(conjunct, codes);
                 domains.restrict_codes((index, &mut drafts), select)
             });
+            let outcome = outcome
+                .or_else(|| domains.add_time_filter(conjunct).map(|filter| digits.push(filter)));
             conjuncts.push((conjunct.clone(), outcome.is_some()));
         }
         let max_stride = if is_forced { usize::MAX } else { row_count / MIN_ROWS_PER_CELL };
         let max_stride = max_stride.min(limits.coded_cell_count);
-        let Some((digits, key_digits)) =
-            build_digits(drafts, &aggregation.keys, &mut domains.list, max_stride)
+        let Some(key_digits) =
+            build_digits(drafts, &aggregation.keys, &mut domains.list, max_stride, &mut digits)
         else {
             return Ok(None);
         };
         let mut builder = PassBuilder::new(&mut domains, row_count);
-        let calls = builder.add_calls(&aggregation.calls)?;
+        let (calls, outputs) = split_branches(&aggregation.calls);
+        let calls = builder.add_calls(&calls)?;
         let (passes, row_lane) = builder.finish();
         let general = calls.iter().filter(|(_, output)| matches!(output, Output::General));
         let general =
@@ -214,6 +240,8 @@ impl CodedPlan {
         Ok(context.try_resize_table(&mut reservation, byte_count).then(|| Self {
             domains: domains.list,
             digits,
+            time_filters: domains.time_filters,
+            outputs,
             time_stride: key_digits.iter().map(KeyDigit::get_radix).product(),
             key_digits,
             time_keys,
@@ -252,15 +280,6 @@ pub(super) fn list_scanned_blocks(
             && (conjuncts.is_empty()
                 || scan.simplify_block_conjuncts(Some(segment), index).is_some())
     }))
-}
-
-fn reads_time(expr: &Expr) -> bool {
-    expr.as_column().is_some() && expr.get_type().is_datetime()
-        || expr.get_arguments().iter().any(reads_time)
-}
-
-fn is_function_of_time(key: &Expr) -> bool {
-    key.is_constant() || reads_time(key)
 }
 
 /// Returns the share of the rows of a few of `blocks` that satisfy the conjuncts of `scan`.
@@ -309,14 +328,14 @@ fn restrict_keys(
     Ok(Some(shares.product()))
 }
 
-/// Returns `None` if the keys cannot be evaluated on codes, or have over `max_stride` combinations.
-#[expect(clippy::type_complexity)]
+/// Appends to `digits`. Returns `None` if the keys cannot be evaluated on codes, or have over `max_stride` combinations.
 fn build_digits(
     drafts: BTreeMap<usize, DigitDraft>,
     keys: &[Expr],
     domains: &mut [Domain],
     max_stride: usize,
-) -> Option<(Vec<(usize, Digit)>, Vec<KeyDigit>)> {
+    digits: &mut Vec<DigitSource>,
+) -> Option<Vec<KeyDigit>> {
     let mut entries = Vec::new();
     for (index, draft) in drafts {
         let domain = &mut domains[index];
@@ -337,14 +356,15 @@ fn build_digits(
     }
     // A small digit often has one frequent value, whose cells are then adjacent.
     entries.sort_by_key(|entry| std::cmp::Reverse(entry.3.get_radix()));
-    let (mut digits, mut key_digits, mut stride) = (Vec::new(), Vec::new(), 1);
+    let (mut key_digits, mut stride) = (Vec::new(), 1);
     for (index, codes, ids, key_digit) in entries {
         let addends = map_slice(&ids, |id| id.wrapping_mul(stride as u32));
         stride = Some(stride * key_digit.get_radix()).filter(|&stride| stride <= max_stride)?;
-        digits.push((index, Digit::new(&codes, &addends, domains[index].count_codes())));
+        let digit = Digit::new(&codes, &addends, domains[index].count_codes());
+        digits.push(DigitSource::Codes { domain: index, digit });
         key_digits.push(key_digit);
     }
-    Some((digits, key_digits))
+    Some(key_digits)
 }
 
 /// The scale of decimals, and otherwise zero.
