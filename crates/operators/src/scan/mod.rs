@@ -28,7 +28,7 @@ use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{BLOCK_ROW_COUNT, Part};
 use cutwise_types::{Batch, Error, Result, Value};
 pub(crate) use message_pass::MessagePass;
-use part_scanner::PartScan;
+use part_scanner::{PartScan, ScanState, get_segment};
 pub(crate) use partials::aggregate_pipeline;
 pub(crate) use pruning::{PruningResult, decide_predicate, find_monotone_source};
 pub use sizing::{ScanSummary, measure_scan};
@@ -76,7 +76,12 @@ impl<'a> ScanPipeline<'a> {
         filters: &[RuntimeFilter],
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
-        let columns = list_columns(self.outputs.iter().map(|(_, expr)| expr));
+        let (mut outputs, mut state) = (self.outputs.clone(), ScanState::new(&[]));
+        let segments = Vec::from_iter(self.get_parts(context)?.iter().filter_map(get_segment));
+        outputs
+            .iter_mut()
+            .for_each(|(_, expr)| state.chains.extract_chains(expr, false, &segments));
+        let columns = list_columns(outputs.iter().map(|(_, expr)| expr));
         let filters = intersect_filters(translate_filters(filters, &self.outputs))?;
         let conjuncts: Vec<&Expr> = self.conjuncts.iter().collect();
         let scan =
@@ -86,8 +91,8 @@ impl<'a> ScanPipeline<'a> {
             parts.reverse();
         }
         let mut emit_values = |_: &Batch, values| sink(values);
-        scan.stream_parts(parts, &mut |chunk| {
-            evaluate_in_slices(&self.outputs, &columns, &chunk, context, &mut emit_values)
+        scan.stream_with_state(parts, &mut state, &mut |chunk| {
+            evaluate_in_slices(&outputs, &columns, &chunk, context, &mut emit_values)
         })
     }
 

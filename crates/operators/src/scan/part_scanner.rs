@@ -97,14 +97,6 @@ pub(super) struct PartScan<'a> {
 }
 
 impl<'a> PartScan<'a> {
-    pub fn stream_parts<'p>(
-        &self,
-        parts: impl IntoIterator<Item = &'p Part>,
-        sink: &mut Sink<'_>,
-    ) -> Result<Flow> {
-        self.stream_with_state(parts, &mut ScanState::new(&[]), sink)
-    }
-
     pub fn stream_with_state<'p>(
         &self,
         parts: impl IntoIterator<Item = &'p Part>,

@@ -10,16 +10,16 @@ mod tree;
 use cutwise_algebra::Plan;
 use cutwise_types::{Batch, Result, find_set_indexes};
 use search::{Search, Trie};
-use tree::JoinTree;
+use tree::{Atom, JoinTree};
 
-use super::estimate_row_count;
 use crate::keys::{Access, KeyTable, ValueMap};
+use crate::parallel::count_read_rows;
 use crate::relation::find_non_null_rows;
-use crate::stream::{CHUNK_ROW_COUNT, Flow, Input, Sink, emit_batch};
+use crate::stream::{CHUNK_ROW_COUNT, Flow, Sink, emit_batch};
 use crate::{LocalContext, Relation, execute_local};
 
 /// All inputs are held in memory, and are computed again if binary joins turn out to be faster.
-const MAX_INPUT_ROW_COUNT: u64 = 1 << 23;
+const MAX_INPUT_ROW_COUNT: usize = 1 << 23;
 /// Binary joins are used unless one of them outputs this many times the rows of all inputs.
 const MIN_EXPANSION: u64 = 4;
 /// A pair of a binary join costs as much as this many steps of the search.
@@ -38,14 +38,15 @@ pub(crate) fn stream_cyclic_join(
 ) -> Result<Option<Flow>> {
     let Some(tree) = JoinTree::from_plan(plan) else { return Ok(None) };
     let is_forced = context.resources.limits.forces_cyclic_joins;
-    let estimates =
-        Vec::from_iter(tree.atoms.iter().map(|atom| count_source_rows(atom.plan, context)));
-    if estimates.iter().any(|&count| count > MAX_INPUT_ROW_COUNT) {
+    let estimate_rows = |atom: &Atom<'_>| {
+        count_read_rows(atom.plan, context).filter(|&count| count <= MAX_INPUT_ROW_COUNT)
+    };
+    let Some(estimates) = tree.atoms.iter().map(estimate_rows).collect::<Option<Vec<_>>>() else {
         return Ok(None);
-    }
+    };
     let mut inputs = Inputs { tree: &tree, relations: vec![None; tree.atoms.len()], context };
     let outcome = inputs.count_largest_join(&estimates).and_then(|pair_count| {
-        let is_large = pair_count > MIN_EXPANSION * estimates.iter().sum::<u64>();
+        let is_large = pair_count > MIN_EXPANSION * estimates.iter().sum::<usize>() as u64;
         let tries = (is_large || is_forced).then(|| inputs.build_tries()).transpose()?;
         Ok(tries.map(|tries| (pair_count, tries)))
     });
@@ -73,13 +74,6 @@ pub(crate) fn stream_cyclic_join(
         .map(Some)
 }
 
-fn count_source_rows(plan: &Plan, context: &LocalContext) -> u64 {
-    match &plan.list_children()[..] {
-        [] => estimate_row_count(Input::Plan(plan), false, context),
-        children => children.iter().map(|child| count_source_rows(child, context)).sum(),
-    }
-}
-
 /// The atoms that have been computed.
 struct Inputs<'a> {
     tree: &'a JoinTree<'a>,
@@ -101,7 +95,7 @@ impl Inputs<'_> {
 
     /// Returns the most pairs that a join of the tree makes of two atoms. Keys that are unique in
     /// the smaller atom count as none.
-    fn count_largest_join(&mut self, estimates: &[u64]) -> Result<u64> {
+    fn count_largest_join(&mut self, estimates: &[usize]) -> Result<u64> {
         let mut max_pair_count = 0;
         for (mut atoms, variables) in self.tree.list_atom_pairs() {
             atoms.sort_by_key(|&index| estimates[index]);
