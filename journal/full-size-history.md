@@ -134,3 +134,9 @@ engine needs both candidates, because a write may be on either. Every grid-wide 
 The run thus says nothing about bypasses under flaps at this size. Seven seconds after the repairs, every fragment was readable, with no command.
 
 A third record of each write's position would prove that the surviving candidate is current. Its price is that a cut-off part of exactly two nodes could not write. Scenario 6 was not run at this size; on 24 nodes it fails for the same reason.
+
+## Questions for the next runs
+
+1. How much of the gains in summaries, aggregates on codes and per-key plans reaches the 640 nodes? Earlier gains on two nodes did not.
+2. Do shared runs and measured admission carry 6,000 panels a minute?
+3. Do resumed queries finish in the storm, and does the grid come back from it without an operator?

@@ -1,0 +1,45 @@
+# A query that keeps its snapshot
+
+## The problem
+
+A lost node restarted every query in flight, with a new snapshot, plan and trees. A crash at 70% of a 22 s query made it take 33 s, and with one crash in 10 s no query of 20 s finished.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Replace the rank inside the running job, and replay its peers' messages to it | Not built. Its parent has consumed a prefix of the old run, and a relay's output depends on arrival order. Every exchange would need a log and a way to undo a sender |
+| A new job on a new snapshot, with reuse by content | What existed. Writes change the rows, a changed mesh changes the trees, and an abort cancels running pipelines |
+| **A new job on the same pins, plan and trees, with reuse by content** | Built. No exchange knows of faults, and two runs of a rank cannot mix, because they share no channel |
+
+Reuse by content keeps the protocol's safety where it was. A payload is omitted only if the receiver has the same bytes, and a pipeline is taken over only if its plan and inputs are equal.
+
+## Who knows the position
+
+| Option | Cost |
+| --- | --- |
+| Pin reports carry each position to the coordinator | About 2 kB more on its links, for every query |
+| Each home tells its candidates at every pin | Two more messages a node for every query. Limited to queries that are predicted to be long, it misses the mispredicted ones |
+| **The coordinator announces a job that has become long** | One byte in the header of a short query. A candidate keeps 5 s of versions, as checkpoints with at most 32 entries each |
+
+The announcement must reach ranks that have finished, which are most of them while a query waits for its largest node. So each rank keeps its pin and its children for 5 s.
+
+## What each step gained
+
+Nine simulated nodes in a grid, links of 200 kbit/s, a gather of 25.0 s to a corner, and a silent crash at 70%:
+
+| Victim | Same pins and trees | Also chunks offered to the root |
+| --- | --- | --- |
+| Only a sender, or a relay of little (4, 5, 7, 8) | 25.9 to 27.2 s | 26.1 to 26.3 s |
+| A relay of much (2, 6) | 30.8 and 32.2 s | 26.1 and 27.5 s |
+| One of the root's two neighbours, which halves the cut (1, 3) | 33.5 and 42.8 s | 33.2 and 33.3 s |
+
+The message cache works hop by hop, and a moved relay has new hops, so everything behind it was sent again. On 64 processes that made the first version no faster than a restart: 36 s.
+Senders now offer their digests to the root. Merged chunks cannot be offered, so the links into a lost relay of a merging `Reduce` still carry their rows again.
+
+## A meltdown
+
+The first announcement had no number. In some runs on 64 processes, the control queues of a few links grew to 32 MiB, heartbeats waited behind them, and the mesh did not recover within 400 s.
+
+Wrong guesses: frames that multiply on bypasses, and a failure report for each lost frame. The debug log showed 1.7 million requests to retain a version, for a few snapshots.
+Reliable messages arrive at least once, and this was the first whose copies each caused further messages. An announcement is now passed on once. A node also reports a job's failure only once.
