@@ -54,6 +54,7 @@ mod temporary_tables;
 #[cfg(feature = "testing")]
 mod test_cluster;
 mod transaction;
+mod unavailable_homes;
 mod uninformed_nodes;
 mod upsert;
 mod write_set;

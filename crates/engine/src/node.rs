@@ -37,6 +37,7 @@ use crate::replica_controller::{build_store_configuration, run_replica_controlle
 use crate::retention::{SteadyTime, expire_rows_periodically};
 use crate::routing::serve_routed_writes;
 use crate::table_locks::TableLocks;
+use crate::unavailable_homes::UnavailableHomes;
 
 /// Returns the microseconds since 1970-01-01 UTC. No protocol depends on it: it serves `now()`, row
 /// expiry and the order in which queries are served.
@@ -129,6 +130,7 @@ pub struct Node {
     pub(crate) sessions: Arc<SessionRegistry>,
     pub(crate) steady_time: SteadyTime,
     pub(crate) recent_writers: Arc<RecentWriters>,
+    pub(crate) unavailable_homes: Arc<UnavailableHomes>,
     pub(crate) join_state: Arc<JoinState>,
     /// Whether a majority of the voters has confirmed the catalog since this process started.
     pub(crate) has_refreshed_catalog: Arc<AtomicBool>,
@@ -228,6 +230,7 @@ impl Node {
             steady_time: SteadyTime::default(),
             join_state: Arc::default(),
             recent_writers: Arc::default(),
+            unavailable_homes: Arc::default(),
             committing_transactions: Arc::default(),
             has_refreshed_catalog: Arc::default(),
         };

@@ -16,6 +16,7 @@ use cutwise_types::{Error, NodeId, NodeSet, SqlState, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::unavailable_homes::track_unavailable_homes;
 use crate::{Node, Session};
 
 /// How long pins of a selected home may fail before the statement leaves it out.
@@ -46,6 +47,7 @@ pub struct NodeSelection {
     seen_nodes: OnceLock<SeenNodes>,
     pruned_homes: Mutex<NodeSet>,
     pruned_tables: Mutex<BTreeSet<TableId>>,
+    scanned_homes: Mutex<NodeSet>,
     excluded_homes: ExcludedHomes,
     /// Set when the statement must start again.
     next_excluded_homes: OnceLock<ExcludedHomes>,
@@ -108,6 +110,37 @@ impl Session {
         let lost_homes = ExcludedHomes { unavailable, ..ExcludedHomes::default() };
         Err(self.node_selection.exclude_homes(&catalog.topology, &lost_homes))
     }
+
+    /// Names every unreadable node whose rows the statement has or may have left out. A condition that
+    /// does not prune, as under `OR`, filters rows that were read from a replica or a returned node.
+    pub(crate) fn add_omission_notices(&mut self) {
+        let (selection, topology) = (&self.node_selection, &self.bound_catalog.topology);
+        let Some(seen_nodes) = selection.find_seen_nodes() else { return };
+        let pruned_homes = selection.pruned_homes.lock().difference(&seen_nodes.readable);
+        let selected_homes =
+            match self.names_column("has_current_copy") && !self.names_column("is_readable") {
+                true => &seen_nodes.with_current_copy,
+                false => &seen_nodes.readable,
+            };
+        let filtered_homes =
+            selection.scanned_homes.lock().difference(selected_homes).difference(&pruned_homes);
+        let notices = [
+            (pruned_homes, "left out"),
+            (filtered_homes, "a condition on cutwise.nodes may have left out"),
+        ];
+        for (homes, cause) in notices.into_iter().filter(|(homes, _)| !homes.is_empty()) {
+            let names = Vec::from_iter(homes.iter().map(|home| topology.get_name(home)));
+            self.notices.push(format!("{cause} the unreadable nodes {}", names.join(", ")));
+        }
+    }
+
+    /// Whether the text of the statement or of one of its views contains `name`.
+    fn names_column(&self, name: &str) -> bool {
+        let view_names = self.bound_views.lock();
+        let views = view_names.iter().filter_map(|view| self.bound_catalog.views.get(view));
+        let mut texts = views.map(|view| view.query_sql.as_str()).chain([&*self.statement_text]);
+        texts.any(|text| text.to_ascii_lowercase().contains(name))
+    }
 }
 
 impl NodeSelection {
@@ -133,9 +166,12 @@ impl NodeSelection {
         self.lost_routed_nodes.get().cloned()
     }
 
-    pub fn get_seen_nodes(&self, catalog: &CatalogSnapshot, state: &LinkState) -> &SeenNodes {
+    pub fn get_seen_nodes(&self, node: &Node, catalog: &CatalogSnapshot) -> &SeenNodes {
         self.seen_nodes.get_or_init(|| {
-            let nodes = catalog.topology.list_nodes();
+            let state = self.get_link_state(node);
+            let unavailable = node.unavailable_homes.list_homes(catalog);
+            let nodes = (catalog.topology.list_nodes())
+                .difference(&unavailable.difference(&list_readable_nodes(state)));
             let copied = nodes.iter().filter(|&home| are_copies_reachable(catalog, state, home));
             SeenNodes {
                 readable: list_readable_nodes(state).difference(&self.excluded_homes.list_homes()),
@@ -180,15 +216,17 @@ impl NodeSelection {
         let watch = self.find_seen_nodes().map(|nodes| {
             let homes: NodeSet =
                 request.plan.list_scans().iter().flat_map(|scan| scan.homes.iter()).collect();
+            self.scanned_homes.lock().extend(homes.iter());
             let copied_homes = homes.intersection(&nodes.with_current_copy);
-            (homes.intersection(&nodes.readable), copied_homes, node.mesh.watch_link_state())
+            (homes.intersection(&nodes.readable), copied_homes, node.clone())
         });
         let (mut unavailable_homes, topology) =
             (request.unavailable_homes.subscribe(), request.catalog.topology.clone());
         async move {
-            let Some((homes, copied_homes, mut states)) = watch else {
+            let Some((homes, copied_homes, node)) = watch else {
                 return std::future::pending().await;
             };
+            let mut states = node.mesh.watch_link_state();
             let find_disconnected_homes = async {
                 let outage = states.wait_for(|state| !homes.is_subset(&list_readable_nodes(state)));
                 outage.await.ok().map(|state| homes.difference(&list_readable_nodes(&state)))
@@ -212,6 +250,7 @@ impl NodeSelection {
                 Some(homes) = find_unavailable_homes => lost_homes.unavailable = homes,
                 else => std::future::pending().await,
             }
+            track_unavailable_homes(&node, &lost_homes.unavailable);
             let error = lost_homes.create_error(&topology);
             if self.is_routed {
                 self.lost_routed_nodes.get_or_init(|| lost_homes);
@@ -239,12 +278,5 @@ impl NodeSelection {
             format_node_names(&catalog.topology, &homes)
         );
         Err(Error::new(SqlState::UNAVAILABLE, message))
-    }
-
-    /// Returns the notice that names every unreadable node that the statement left out.
-    pub fn describe_omitted_nodes(&self, topology: &Topology) -> Option<String> {
-        let omitted_homes = self.pruned_homes.lock().difference(&self.find_seen_nodes()?.readable);
-        let names = Vec::from_iter(omitted_homes.iter().map(|home| topology.get_name(home)));
-        (!names.is_empty()).then(|| format!("left out the unreadable nodes {}", names.join(", ")))
     }
 }

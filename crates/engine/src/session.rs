@@ -381,8 +381,7 @@ impl Session {
             self.is_binding_outdated = false;
             let outcome = self.execute_statement(command, statement, is_retry).await;
             if outcome.is_ok() {
-                let topology = &self.bound_catalog.topology;
-                self.notices.extend(self.node_selection.describe_omitted_nodes(topology));
+                self.add_omission_notices();
             }
             if self.omits_optional_barriers && outcome.as_ref().is_err_and(can_depend_on_row) {
                 (self.omits_optional_barriers, needs_barriers) = (false, true);

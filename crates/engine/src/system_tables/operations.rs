@@ -13,7 +13,7 @@ use crate::bind_context::SessionContext;
 pub fn list_nodes(node: &Node, context: &SessionContext) -> CatalogRelation {
     let (catalog, state) = (&context.catalog, context.node_selection.get_link_state(node));
     let topology = &catalog.topology;
-    let seen_nodes = context.node_selection.get_seen_nodes(catalog, state);
+    let seen_nodes = context.node_selection.get_seen_nodes(node, catalog);
     let incomplete_homes = catalog.list_incomplete_homes();
     TableBuilder::new(topology.list_nodes().iter())
         .add_column("node", |&node| topology.get_name(node).to_owned())

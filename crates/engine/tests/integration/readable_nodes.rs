@@ -278,6 +278,15 @@ async fn restored_replicas_are_no_current_copy() {
     assert_eq!(run_statement(&mut session, "SELECT sum(kw) FROM current_readings").await, "[255]");
     assert_eq!(session.take_notices(), ["left out the unreadable nodes s008, s009"]);
     assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+
+    // Later statements do not wait for their own pins to fail.
+    sleep(Duration::from_secs(1)).await;
+    let start_time = Instant::now();
+    assert_eq!(run_statement(&mut session, "SELECT sum(kw) FROM current_readings").await, "[255]");
+    assert!(start_time.elapsed() < Duration::from_millis(200), "{:?}", start_time.elapsed());
+    cluster.start_node(NodeId(9)).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(run_statement(&mut session, "SELECT sum(kw) FROM current_readings").await, "[1023]");
 }
 
 #[tokio::test(start_paused = true)]
@@ -307,5 +316,26 @@ async fn periodic_write_needs_one_round_trip_and_is_not_sent_after_an_isolation(
         sleep(Duration::from_millis(lead_time_ms)).await;
         let script = format!("3: {TEXT} => 40003\n3: SELECT count(*) FROM live_readings => [7]");
         check_script(&cluster, &script).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn condition_that_does_not_prune_names_the_unreadable_nodes() {
+    let cluster = start_grid().await;
+    cluster.crash_node(NodeId(9));
+    sleep(Duration::from_secs(3)).await;
+    let mut session = cluster.open_session(NodeId(0));
+    let notice = "a condition on cutwise.nodes may have left out the unreadable nodes s009";
+    for (column, expected, has_notice) in
+        [("is_readable", "[511]", true), ("has_current_copy", "[1023]", false)]
+    {
+        let condition = format!("cutwise_node IN (SELECT node FROM cutwise.nodes WHERE {column})");
+        for query in [
+            format!("SELECT sum(kw) FROM readings WHERE {condition} OR kw < 0"),
+            format!("SELECT sum(kw) FILTER (WHERE {condition}) FROM readings"),
+        ] {
+            assert_eq!(run_statement(&mut session, &query).await, expected, "{query}");
+            assert_eq!(session.take_notices().contains(&notice.to_owned()), has_notice, "{query}");
+        }
     }
 }
