@@ -54,6 +54,8 @@ A stamp adds about 25 bytes to each append, and no system call beyond reading th
 
 - **A lagging candidate hides its own rollback.** 2 of the first 100 seeds of `absent-node` failed. Candidate Y was rolled back to a snapshot from before writes that candidate Z has, and had later written
   alone with X. Y merely looked slow. Requiring equal positions would refuse whenever Y lost power a second before X, which is the usual case. Instead the home's reports to its witnesses now include what each candidate has acknowledged.
+- **A home that pulls hides its own rollback.** 7 of the next 1,500. The home was on a snapshot, pulled the witnessed writes from its other candidate, and then matched every witness, but lacked what it had written alone with X.
+  The log now records where it ended before the first pull, and the witnesses are compared with that.
 - **A declaration during the handover.** A home had revoked its reads, the operator then declared X lost, and the home neither handed over nor lifted its seal (6 of 750 default seeds). It now lifts the seal without a lost candidate.
 - **A false warning.** The first detector of an undetected rollback compared a returning copy with the handover position, and fired when the home had adopted that copy after a forced recovery. It now compares lineages.
 

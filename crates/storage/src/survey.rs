@@ -30,6 +30,8 @@ pub(crate) struct CopyReport {
     pub position: Position,
     /// The fragment's log once reached this position.
     pub watermark: Position,
+    /// The last entry that a candidate knows the home to have synced.
+    pub home_position: Position,
     /// Whether this node has seen a finished seal or a handover of the incarnation of `position`.
     pub has_ended_incarnation: bool,
     /// See [`Vicinity`](crate::local::log_format::Vicinity).
@@ -76,6 +78,7 @@ impl CopyReport {
             remaining_fence_lease: copy.fences.read_value().compute_remaining_lease(),
             watermark: state.log.get_bounds().watermark.max(state.fragment.position),
             position: state.fragment.position,
+            home_position: state.log.condition.home_position,
             has_ended_incarnation: state.log.get_bounds().watermark.incarnation
                 >= state.fragment.position.incarnation,
             acknowledged_positions: state.log.vicinity.acknowledged_positions.clone(),

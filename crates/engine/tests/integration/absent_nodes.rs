@@ -34,6 +34,23 @@ async fn write_as_pair(cluster: &TestCluster, seconds: u32, node: NodeId) -> Dis
     image
 }
 
+async fn check_refusal_until_return(
+    cluster: &TestCluster,
+    node: NodeId,
+    partner: NodeId,
+    row_count: usize,
+) {
+    // The second process reads the logs that the first one has written again.
+    for _ in 0..2 {
+        cluster.crash_node(node);
+        cluster.start_node(node).await.unwrap();
+        sleep(40 * SECOND).await;
+        check_script(cluster, &format!("7: {CENTRE_COUNT} => 57P03 cutwise recover")).await;
+    }
+    cluster.start_node(partner).await.unwrap();
+    check_service(cluster, row_count).await;
+}
+
 async fn count_centre_rows(cluster: &TestCluster) -> (String, bool) {
     let mut session = cluster.open_session(NodeId(7));
     let rows = session.run_sql(CENTRE_COUNT).await.unwrap().format_rows();
@@ -91,17 +108,22 @@ async fn copied_or_unwitnessed_log_waits_for_the_other_node_of_the_pair() {
                 true => cluster.get_disk(node).restore_snapshot(image),
                 false => cluster.get_disk(node).restore_image(image),
             }
-            // The second process reads the logs that the first one has written again.
-            for _ in 0..2 {
-                cluster.crash_node(node);
-                cluster.start_node(node).await.unwrap();
-                sleep(40 * SECOND).await;
-                check_script(&cluster, &format!("7: {CENTRE_COUNT} => 57P03 cutwise recover"))
-                    .await;
-            }
-            cluster.start_node(partner).await.unwrap();
-            check_service(&cluster, 12).await;
+            check_refusal_until_return(&cluster, node, partner, 12).await;
         }
+    }
+}
+
+/// The other candidate has the witnessed write, so the rolled-back node may only seem to lag.
+#[tokio::test(start_paused = true)]
+async fn witness_reveals_a_snapshot_that_precedes_a_write_of_all_three_copies() {
+    for (node, partner) in [(CENTRE, FIRST), (FIRST, CENTRE)] {
+        let cluster = start_grid().await;
+        let image = cluster.get_disk(node).take_image();
+        cluster.run_sql(CENTRE, INSERT).await.unwrap();
+        sleep(5 * SECOND).await;
+        write_as_pair(&cluster, 1, node).await;
+        cluster.get_disk(node).restore_snapshot(image);
+        check_refusal_until_return(&cluster, node, partner, 13).await;
     }
 }
 

@@ -4,7 +4,7 @@
 //! candidates is on the home or on both of them. Only the rollback of a device leaves a log original
 //! and old. The other candidate or a witness reveals that, unless they missed all later entries.
 
-use cutwise_types::{NodeSet, Position, Result};
+use cutwise_types::{NodeId, NodeSet, Position, Result};
 
 use super::witness::list_witnesses;
 use crate::context::{Context, create_refusal};
@@ -65,6 +65,16 @@ pub(crate) async fn prove_handover_position(
         let position = copy.read_state().get_last_position();
         if copy.read_state().fragment.position != fragment.position {
             continue;
+        }
+        // A candidate may be ahead by the entries that the home had not synced, but by no others.
+        let own_position = copy.read_state().log.vicinity.unpulled_position.unwrap_or(position);
+        let get_synced_position =
+            |(node, report): (&NodeId, &CopyReport)| match confirming.contains(node) {
+                true => report.home_position,
+                false => report.watermark,
+            };
+        if reports.iter().map(get_synced_position).any(|synced| synced > own_position) {
+            return refuse("another node knows of an entry that its disk has lost");
         }
         if let Some(&(&source, report)) =
             replicas.iter().find(|(_, report)| report.position > position)

@@ -46,6 +46,8 @@ pub(crate) struct Vicinity {
     pub is_unwitnessed: bool,
     /// On the home, its neighbours in the last topology that a candidate is known to have.
     pub announced_neighbours: Vec<NodeId>,
+    /// On a home that has pulled entries and not reconciled since, where its own log had ended.
+    pub unpulled_position: Option<Position>,
     /// On a witness, the last entry that each candidate is known to have synced. A candidate may
     /// lag, so only this reveals the rollback of its disk.
     pub acknowledged_positions: BTreeMap<NodeId, Position>,

@@ -153,6 +153,7 @@ impl LogState {
     pub fn mark_reconciled(&mut self) {
         self.set_integrity(Integrity::Intact);
         self.mark_original();
+        self.vicinity.unpulled_position = None;
     }
 
     pub fn set_unwitnessed(&mut self, is_unwitnessed: bool) {
@@ -286,6 +287,9 @@ fn take_batch(state: &mut CopyState) -> LogBatch {
 /// Returns the number of bytes written.
 fn write_batch(disk: &dyn Disk, name: &str, batch: &LogBatch) -> Result<usize> {
     let mut output = batch.checkpoint.as_ref().map(encode_checkpoint).unwrap_or_default();
+    if let Some(vicinity) = &batch.vicinity {
+        append_record(&mut output, &Record::Vicinity(vicinity.clone()));
+    }
     for entry in &batch.entries {
         for set in entry.list_set_references() {
             append_record(&mut output, &Record::IdSet(set.get_content()?.clone()));
@@ -294,9 +298,6 @@ fn write_batch(disk: &dyn Disk, name: &str, batch: &LogBatch) -> Result<usize> {
     }
     if let Some(condition) = batch.condition {
         append_record(&mut output, &Record::Condition(condition));
-    }
-    if let Some(vicinity) = &batch.vicinity {
-        append_record(&mut output, &Record::Vicinity(vicinity.clone()));
     }
     append_record(&mut output, &Record::Confirmation(batch.confirmed_sequence));
     if let Some(bounds) = batch.bounds {

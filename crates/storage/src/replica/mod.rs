@@ -65,6 +65,9 @@ pub(crate) async fn pull_entries(
             if state.get_last_position() != position {
                 return Ok(());
             }
+            if copy.home == context.node {
+                state.log.vicinity.unpulled_position.get_or_insert(position);
+            }
             state.settle_pending_entries()?;
             state.apply_transfer(transfer)
         })?;
