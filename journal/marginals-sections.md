@@ -110,4 +110,16 @@ A view that changed one factor took 8.3 s, for a scan of the arrays. Flat arrays
 sections brings the query to 0.05 s. A cache of each segment's changed rows was not built, because it would not help a first run.
 
 On 640 machines, four of five first runs took 0.34 to 0.40 s, and the very first 0.97 s. It sends every residual to its parent, with 48 kB on the
-busiest link, and no node used over 0.06 s of CPU. Exchanging the residuals in the background after a load would remove that, and is not built.
+busiest link, and no node used over 0.06 s of CPU. marginals-latency.md removes that.
+
+## A further attempt at the build time
+
+The random tree took 20 to 30 s of CPU time on one core, depending on the machine's other work. A profile with call graphs has 27% in compiling sections, 15% in
+partitioning, 12% in interning, 13% in the kernel's page allocation, and only 6% in decoding. No function has over 7%.
+
+Prefetching every probe of the interner and two more random accesses, a cheaper row digest, and strides on the stack together gave 19.8 and 19.9 s against 21.8 and
+20.3 s, in alternating runs. Only the prefetches were kept, and they were not measured alone. **The aim of 6.8 s is still missed, by a factor of three to four.** The roofline is one pass that interns and
+eliminates in doubles. Without its section compiler and its partition, this build would still take 12 s, so no single change reaches the aim. It would take a section file that refers to
+the table's rows instead of copying them, and that makes each query and write decode scattered blocks.
+
+The first replica had its file ready, but summarized writes only once it had been queried. Its first query could thus compile every section again. It now summarizes them as the home does.

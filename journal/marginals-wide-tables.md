@@ -51,3 +51,15 @@ Those runs precede the choice of the direction. The next ones, at a load average
 | 3, 10 | 0.09 | 2.0 | 2.4 | 0.87 | 0.96 |
 | 2, 18 | 3.4 | 5.9 | 6.3 | 1.97 | 2.25 |
 | 2, 22 | 47 | not run | not run | 30 | 22 |
+
+`benchmarks/generated/lattices.py --seed 18999` on `379232b9`, at a load average of 400 to 700. CPU times are those of the busiest node.
+
+| States, width | A sweep in numpy, s of CPU | One node: s, s of CPU | 40 nodes: s, s of CPU |
+| --- | --: | --: | --: |
+| 4, 8 | 0.08 | 0.42, 0.31 | 1.06, 0.31 |
+| 3, 10 | 0.06 | 0.50, 0.37 | 1.04, 0.44 |
+| 2, 18 | 0.55 | 0.87, 0.74 | 1.34, 0.73 |
+| 2, 22 | 25 | 19, 16 | 97, 23 |
+
+The plans of one node, of columns and of a random placement have equal multiplication counts within 1%, at the first three sizes. The further half second on 40 nodes is
+the model's way to the root. These queries use a view; a table's residuals arrive in the background. At a load average of 100, width 22 took 23 and 25 s.
