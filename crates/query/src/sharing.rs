@@ -15,7 +15,7 @@ use cutwise_types::Result;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::executor::ExecutorState;
@@ -24,6 +24,9 @@ use crate::{Mode, QueryOutput, QueryRequest, QueryRun};
 
 /// While identical runs are unfinished, the next starts this long after the latest for each of them.
 const INTERVAL_PER_RUN: Duration = Duration::from_millis(100);
+/// It then waits while further statements join it, each within half of that wait or this time.
+const MAX_ARRIVAL_GAP: Duration = Duration::from_millis(50);
+/// Bounds the time from the latest run's start.
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
 /// A run's time limits count from its creation, so an older run would shorten a statement's.
 const MAX_JOINED_AGE: Duration = Duration::from_secs(1);
@@ -60,6 +63,8 @@ struct RunEntry {
     join_deadline: JoinDeadline,
     steps: Arc<QueryRecorder>,
     completion: CancellationToken,
+    /// When the latest statement but the first joined.
+    join_time: Arc<Mutex<Option<Instant>>>,
     future: WeakShared<RunFuture>,
 }
 
@@ -147,21 +152,23 @@ fn find_or_create_run(
     if let Some(entry) = identical.last().filter(|entry| entry.is_joinable())
         && let Some(future) = entry.future.upgrade()
     {
+        *entry.join_time.lock() = Some(Instant::now());
         let (first_request, run_steps) = (entry.request.clone(), entry.steps.clone());
         let joined = JoinedRun { request, first_request, run_steps, future };
         return Participation::Joined(Box::new(joined));
     }
-    let interval = (INTERVAL_PER_RUN * identical.len() as u32).min(MAX_INTERVAL);
+    let join_time = Arc::<Mutex<Option<Instant>>>::default();
     let delay = identical.last().and_then(|latest| {
-        let deadline = *latest.join_deadline.0.get()? + interval;
-        (deadline > Instant::now()).then(|| (deadline, latest.completion.clone()))
+        let (start_time, completion) = (*latest.join_deadline.0.get()?, latest.completion.clone());
+        Some(wait_for_statements(start_time, completion, identical.len(), join_time.clone()))
     });
     let (request, creation_time) = (Arc::new(request), Instant::now());
     let guard = EntryGuard { executor: executor.clone(), plan_hash, steps: steps.clone() };
     let run = run_request(executor.clone(), request.clone(), steps.clone(), join_deadline.clone());
     let future = async move {
-        if let Some((deadline, completion)) = delay {
-            timeout_at(deadline, completion.cancelled()).await.ok();
+        if let Some(delay) = delay
+            && delay.await
+        {
             guard.steps.record_step(creation_time, "Wait for identical statements".to_owned());
         }
         let outcome = run.await;
@@ -175,9 +182,31 @@ fn find_or_create_run(
         join_deadline,
         steps: steps.clone(),
         completion: CancellationToken::new(),
+        join_time,
         future: future.downgrade().expect("the future has not been polled"),
     });
     Participation::First(future)
+}
+
+/// Delays a run behind `run_count` identical ones, of which the latest started at `start_time` and
+/// cancels `completion` when it ends. Returns whether it waited.
+async fn wait_for_statements(
+    start_time: Instant,
+    completion: CancellationToken,
+    run_count: usize,
+    join_time: Arc<Mutex<Option<Instant>>>,
+) -> bool {
+    let deadline = start_time + (INTERVAL_PER_RUN * run_count as u32).min(MAX_INTERVAL);
+    if deadline <= Instant::now() {
+        return false;
+    }
+    timeout_at(deadline, completion.cancelled()).await.ok();
+    let gap = (start_time.elapsed() / 2).min(MAX_ARRIVAL_GAP);
+    let find_deadline = || join_time.lock().map(|time| (time + gap).min(start_time + MAX_INTERVAL));
+    while let Some(deadline) = find_deadline().filter(|&deadline| deadline > Instant::now()) {
+        sleep_until(deadline).await;
+    }
+    true
 }
 
 async fn run_request(
