@@ -53,7 +53,7 @@ pub struct ServiceScale {
     /// as much.
     pub first_level_amount: u64,
     pub level_growth: u64,
-    /// A job is long once it has had this amount.
+    /// A job is long once it has had this amount, and half as much as the oldest job.
     pub long_amount: u64,
     /// Bounds the past service of the oldest job that counts against what it is owed.
     pub max_surplus: u64,
@@ -139,7 +139,8 @@ impl<K: Copy + Ord> FairQueue<K> {
         let (turn, start_time) = (amount.min(scale.max_turn), queue.virtual_time);
         queue.virtual_time += turn * (Share::MAX_WEIGHT / share.get_weight());
         if let Some(mut oldest) = queue.by_age.first_entry().filter(|oldest| *oldest.key() < key) {
-            oldest.get_mut().surplus -= match service.amount < scale.long_amount {
+            let long_amount = scale.long_amount.max(oldest.get().amount / 2);
+            oldest.get_mut().surplus -= match service.amount < long_amount {
                 true => turn as i64 / SHORT_PARTS_PER_OLDEST_PART,
                 false => turn as i64 * OLDEST_PARTS_PER_LONG_PART,
             };
@@ -224,9 +225,9 @@ mod tests {
         let latencies = serve_jobs(&jobs);
         let end_times =
             Vec::from_iter((0..4).map(|index| 2000 * index as u64 + latencies[10 * index]));
-        assert!(end_times[0] < 13_000, "{end_times:?}");
+        assert!(end_times[0] < 20_000, "{end_times:?}");
         assert!(
-            end_times.is_sorted_by(|earlier, later| *later < earlier + 13_000),
+            end_times.is_sorted_by(|earlier, later| *later < earlier + 20_000),
             "{end_times:?}"
         );
         assert!(jobs.iter().zip(latencies).all(|(job, latency)| job.2 > 20 || latency <= 60));

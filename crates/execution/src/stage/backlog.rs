@@ -1,8 +1,9 @@
 //! Bounds the CPU time of the long pipelines that wait on this node.
 //!
 //! Only the node itself knows its backlog, because any coordinator adds to it. Short computations
-//! overtake long ones, so a pipeline waits for at most its own cost of each other pipeline, and a
-//! short one is never refused. Costs are measured, and extrapolated from the progress of the scans
+//! overtake long ones, so a pipeline waits for at most its own cost of each other pipeline of its
+//! share, and a short one is never refused.
+//! Costs are measured, and extrapolated from the progress of the scans
 //! until a pipeline of the shape has finished. See journal/admission-control.md.
 
 use std::collections::BTreeMap;
@@ -10,10 +11,11 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_runtime::read_thread_cpu_time;
+use cutwise_runtime::{ComputeOwner, Share, read_thread_cpu_time};
 use cutwise_types::{Error, Result, SqlState};
 use lru::LruCache;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// A pipeline over fewer rows is not tracked.
 pub(crate) const MIN_TRACKED_ROW_COUNT: u64 = 200_000;
@@ -30,6 +32,8 @@ const MAX_NEW_SHAPE_COUNT: usize = 32;
 /// `OVERLOAD_WAIT_SECONDS` until half of that remains.
 const BURST_WAIT_SECONDS: f64 = 20.0;
 const OVERLOAD_WAIT_SECONDS: f64 = 6.0;
+/// Costs that differ by at most this factor are similar.
+const SIMILAR_COST_RATIO: f64 = 2.0;
 /// This many pipelines may run whatever their cost.
 const MIN_RUNNING_COUNT: usize = 3;
 /// The weight of a new measurement.
@@ -56,6 +60,8 @@ pub(crate) struct Work {
 
 struct Progress {
     work: Work,
+    share: Share,
+    start_time: Instant,
     scanned_row_count: u64,
     cpu_seconds: f64,
 }
@@ -94,35 +100,57 @@ impl Backlog {
     /// Fails with SQLSTATE 53000 if `work` `is_refusable` and would wait too long.
     pub fn admit_work(&self, work: Work, is_refusable: bool) -> Result<BacklogEntry<'_>> {
         let mut state = self.0.lock();
-        let (seconds, running_seconds) = state.estimate_costs(work);
+        let share = ComputeOwner::get_current_share();
+        let (seconds, running) = state.estimate_costs(work, share);
         let [wait_seconds, total_seconds] = [seconds, f64::MAX].map(|own_seconds| {
-            let shares = running_seconds.iter().map(|seconds| seconds.min(own_seconds));
+            let shares = running.iter().map(|(seconds, _)| seconds.min(own_seconds));
             shares.sum::<f64>() / state.core_count
         });
         state.is_overloaded &= total_seconds > OVERLOAD_WAIT_SECONDS / 2.0;
         let limit = if state.is_overloaded { OVERLOAD_WAIT_SECONDS } else { BURST_WAIT_SECONDS };
+        let measured_seconds = measure_wait_seconds(seconds, &running);
         if is_refusable
             && seconds > SHORT_SECONDS
-            && wait_seconds > limit
-            && state.running.len() >= MIN_RUNNING_COUNT
+            && (wait_seconds > limit || measured_seconds > OVERLOAD_WAIT_SECONDS)
+            && running.len() >= MIN_RUNNING_COUNT
         {
             state.is_overloaded = true;
             let message = format!(
-                "the query needs about {seconds:.2} s of its CPU time, and would wait {wait_seconds:.0} s behind {} others",
-                state.running.len()
+                "the query needs about {seconds:.2} s of its CPU time, and would wait {:.0} s behind {} others",
+                wait_seconds.max(measured_seconds),
+                running.len()
             );
             return Err(Error::new(SqlState::OVERLOADED, message));
         }
         let id = state.next_id;
         state.next_id += 1;
-        state.running.insert(id, Progress { work, scanned_row_count: 0, cpu_seconds: 0.0 });
+        state.running.insert(
+            id,
+            Progress {
+                work,
+                share,
+                start_time: Instant::now(),
+                scanned_row_count: 0,
+                cpu_seconds: 0.0,
+            },
+        );
         Ok(BacklogEntry { backlog: self, id, work })
     }
 }
 
+/// Returns the longest wait so far of the `running` pipelines that would precede one of `seconds`, if
+/// several are similar to it. Unlike their costs, that includes all other use of the cores.
+fn measure_wait_seconds(seconds: f64, running: &[(f64, Duration)]) -> f64 {
+    let earlier = running.iter().filter(|(other, _)| *other <= SIMILAR_COST_RATIO * seconds);
+    if earlier.clone().filter(|(other, _)| SIMILAR_COST_RATIO * other >= seconds).count() < 2 {
+        return 0.0;
+    }
+    earlier.map(|(other, age)| age.as_secs_f64() - other).fold(0.0, f64::max)
+}
+
 impl State {
-    /// Returns the CPU seconds of `work` and of each running pipeline.
-    fn estimate_costs(&self, work: Work) -> (f64, Vec<f64>) {
+    /// Returns the CPU seconds of `work`, and those and the age of each running pipeline of `share`.
+    fn estimate_costs(&self, work: Work, share: Share) -> (f64, Vec<(f64, Duration)>) {
         let mut unmeasured = Vec::from_iter(self.running.values().filter(|progress| {
             progress.cpu_seconds > SHORT_SECONDS && !self.row_seconds.contains(&progress.work.shape)
         }));
@@ -138,8 +166,10 @@ impl State {
             None => (extrapolations.get(&shape).copied().or(least_seconds))
                 .unwrap_or(DEFAULT_ROW_SECONDS * row_count as f64),
         };
-        let running_seconds = self.running.values().map(|progress| estimate_seconds(progress.work));
-        (estimate_seconds(work), running_seconds.collect())
+        let running = self.running.values().filter(|progress| progress.share == share);
+        let running = running
+            .map(|progress| (estimate_seconds(progress.work), progress.start_time.elapsed()));
+        (estimate_seconds(work), running.collect())
     }
 }
 
@@ -196,6 +226,23 @@ mod tests {
     fn new_shapes_are_limited_before_one_has_finished() {
         assert_eq!(count_admissions(std::iter::repeat(1)), 41);
         assert_eq!(count_admissions(0..), 41);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_measured_wait_refuses_only_similar_work_of_the_same_share() {
+        let backlog = Backlog::new(1);
+        let [long, medium] = [1, 2].map(|shape| Work { shape, row_count: 1 << 23 });
+        for (work, milliseconds) in [(long, 2000), (medium, 300)] {
+            let entry = backlog.admit_work(work, true).unwrap();
+            entry.record_cpu_time(Duration::from_millis(milliseconds));
+        }
+        let _entries = [long; 3].map(|work| backlog.admit_work(work, true).unwrap());
+        tokio::time::sleep(Duration::from_secs(9)).await;
+        assert!(
+            backlog.admit_work(long, true).is_err() && backlog.admit_work(medium, true).is_ok()
+        );
+        let admission = async { backlog.admit_work(long, true).is_ok() };
+        assert!(ComputeOwner::new(Share(1), 0).enclose_future(admission).await);
     }
 
     #[test]

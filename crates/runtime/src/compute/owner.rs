@@ -30,6 +30,10 @@ impl ComputeOwner {
         OWNER.scope(self, future)
     }
 
+    pub fn get_current_share() -> Share {
+        Self::get_current().share
+    }
+
     /// A computation outside [`Self::enclose_future`] is a job of its own in [`Share::SYSTEM`].
     pub(super) fn get_current() -> Self {
         OWNER.try_with(Self::clone).ok().or_else(super::preemption::get_owner).unwrap_or_default()
