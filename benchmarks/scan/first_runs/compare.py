@@ -1,9 +1,10 @@
 """Time first runs on one node with one core, on cutwise, DuckDB and ClickHouse.
 
   readings   60 million meter readings from a bulk load
+  ad_hoc     aggregates of those rows that no stored summary answers
   aged       the same rows from 30,000 insertions with 1% late rows, updates and deletions
   clustered  the same rows, with each segment sorted by meter and time
-  cores      three statements on 1, 2 and 4 cores
+  cores      some statements on 1, 2 and 4 cores
   events     10 million log messages
   rooflines  plain C loops over 60 million rows, at any --day-count
 
@@ -39,19 +40,27 @@ from engines import (
     load_clickhouse,
     load_duckdb,
     read_cpu_seconds,
+    read_thread_cpu_seconds,
     run_cutwise,
     time_clickhouse,
     time_duckdb,
     write_bundle_files,
 )
-from statements import EVENT_QUERIES, list_reading_queries
+from statements import AD_HOC_QUERIES, EVENT_QUERIES, list_reading_queries
 
-SECTIONS = ["readings", "aged", "clustered", "cores", "events", "rooflines"]
+SECTIONS = ["readings", "ad_hoc", "aged", "clustered", "cores", "events", "rooflines"]
 SORT_KEYS = {
     "readings": "PARTITION BY toYYYYMM(read_at) ORDER BY (meter_id, read_at)",
     "events": "ORDER BY logged_at",
 }
-PARALLEL_QUERY_NAMES = ["by_region_and_day", "float_deviation", "by_meter_and_hour"]
+PARALLEL_QUERY_NAMES = [
+    "by_meter_and_hour",
+    "float_correlation",
+    "register_steps",
+    "sag_energy",
+    "loaded_voltage",
+    "feeder_hours",
+]
 # Longer than the interval after which a node rewrites a segment with deleted rows.
 IDLE_INTERVAL_S = 7
 
@@ -171,17 +180,26 @@ def compare_engines(
 def compare_core_counts(
     cutwise: Cutwise, peer_directory: Path, queries: list[Query]
 ) -> None:
-    print(f"{'Wall seconds':23} cores cutwise  DuckDB ClickHouse")
+    print(
+        f"{'Wall seconds':23} cores cutwise  DuckDB ClickHouse; CPU seconds of cutwise, and of its busiest thread"
+    )
     for query in queries:
         for cores in (CORES[:1], CORES[:2], CORES[:4]):
-            results = [cutwise.time_first_run(query.sql, cores)]
+            with cutwise.restart_home(cores) as connection:
+                start_seconds = read_thread_cpu_seconds(cutwise.pid)
+                results = [cutwise.time_query(connection, query.sql)]
+                thread_seconds = max(
+                    seconds - start_seconds.get(thread, 0)
+                    for thread, seconds in read_thread_cpu_seconds(cutwise.pid).items()
+                )
             results += [
                 call_in_process(call, peer_directory, query, cores)
                 for call in (time_duckdb, time_clickhouse)
             ]
             print(
                 f"{query.name:23} {len(cores):5}"
-                + "".join(f"{result.wall_s:8.2f}" for result in results),
+                + "".join(f"{result.wall_s:8.2f}" for result in results)
+                + f"{results[0].cpu_s:8.2f}{thread_seconds:8.2f}",
                 flush=True,
             )
 
@@ -189,15 +207,16 @@ def compare_core_counts(
 def measure_section(root: Path, section: str, arguments: argparse.Namespace) -> None:
     peer_section = "events" if section == "events" else "readings"
     directory, peer_directory = (
-        root / section.replace("cores", "readings"),
+        root / ("readings" if section in ("ad_hoc", "cores") else section),
         root / f"peers-{peer_section}",
     )
     load_peers(peer_directory, peer_section, arguments)
-    queries = (
-        EVENT_QUERIES
-        if section == "events"
-        else list_reading_queries(arguments.day_count)
-    )
+    reading_queries = list_reading_queries(arguments.day_count)
+    queries = {
+        "events": EVENT_QUERIES,
+        "ad_hoc": AD_HOC_QUERIES,
+        "cores": reading_queries + AD_HOC_QUERIES,
+    }.get(section, reading_queries)
     names = arguments.only or (PARALLEL_QUERY_NAMES if section == "cores" else None)
     queries = [query for query in queries if not names or query.name in names]
     data_directory = (

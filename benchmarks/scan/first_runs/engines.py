@@ -49,6 +49,13 @@ def read_cpu_seconds(pid: int) -> float:
     return time.clock_gettime((~pid << 3) | 2)
 
 
+def read_thread_cpu_seconds(pid: int) -> dict[str, float]:
+    return {
+        thread.name: int((thread / "schedstat").read_text().split()[0]) / 1e9
+        for thread in Path(f"/proc/{pid}/task").iterdir()
+    }
+
+
 def measure_call(pid: int, function: Callable[[], Any]) -> Result:
     start_wall, start_cpu = time.monotonic(), read_cpu_seconds(pid)
     try:
@@ -119,10 +126,6 @@ class Cutwise:
 
     def time_query(self, connection: Connection, sql: str) -> Result:
         return measure_call(self.pid, lambda: connection.execute(sql).fetchall())
-
-    def time_first_run(self, sql: str, cores: list[int]) -> Result:
-        with self.restart_home(cores) as connection:
-            return self.time_query(connection, sql)
 
 
 def write_bundle_files(directory: Path) -> None:

@@ -168,7 +168,63 @@ EVENT_QUERIES = [
         f"SELECT logged_at, message FROM events WHERE meter_id = {METER_IDS[1234]}",
     ),
     Query(
+        "text_two_words",
+        "SELECT severity, count(*) FROM events WHERE message LIKE 'relay 1%' AND message LIKE '%ba%st%' GROUP BY 1",
+    ),
+    Query(
+        "text_prefix_groups",
+        "SELECT substring(message, 7, 3), count(*) FROM events GROUP BY 1",
+    ),
+    Query(
+        "text_any_case",
+        "SELECT count(*) FROM events WHERE severity > 1 AND lower(message) LIKE '%reports a%'",
+    ),
+    Query(
         "random_keys",
         "SELECT severity, count(DISTINCT incident_id) FROM events GROUP BY 1",
+    ),
+]
+
+# No stored summary answers these.
+AD_HOC_QUERIES = [
+    Query(
+        "sag_energy",
+        "SELECT region, count(*), sum(kwh) FROM readings JOIN meters USING (meter_id) WHERE voltage < 239.5 AND power_factor > 0.85 GROUP BY 1",
+    ),
+    Query(
+        "loaded_voltage",
+        "SELECT meter_id, min(voltage), avg(voltage), stddev_pop(voltage) FROM readings WHERE kwh > 0.1 GROUP BY 1",
+    ),
+    Query(
+        "power_factor_bands",
+        "SELECT floor(power_factor * 20), quality, count(*), max(kwh) FROM readings GROUP BY 1, 2",
+    ),
+    Query(
+        "night_share",
+        "SELECT feeder, sum(CASE WHEN extract(hour FROM read_at) < 5 THEN kwh ELSE 0 END), sum(kwh) FROM readings JOIN meters USING (meter_id) WHERE power_factor < 0.99 GROUP BY 1",
+    ),
+    Query(
+        "feeder_hours",
+        "SELECT count(*), max(total) FROM (SELECT sum(kwh) AS total FROM readings JOIN meters USING (meter_id) WHERE voltage > 225 GROUP BY feeder, date_trunc('hour', read_at)) hours",
+    ),
+    Query(
+        "apparent_energy",
+        "SELECT region, avg(voltage * power_factor) FROM readings JOIN meters USING (meter_id) WHERE kwh > 0.05 GROUP BY 1",
+    ),
+    Query(
+        "register_ranges",
+        "SELECT meter_id, max(register_kwh) - min(register_kwh) FROM readings WHERE voltage > 228 GROUP BY 1",
+    ),
+    Query(
+        "daily_low_meters",
+        "SELECT date_trunc('day', read_at), count(DISTINCT meter_id) FROM readings WHERE voltage < 235 AND kwh > 0.2 GROUP BY 1",
+    ),
+    Query(
+        "scaled_profile",
+        "SELECT extract(hour FROM read_at), sum(kwh * ct_ratio) FROM readings JOIN meters USING (meter_id) WHERE quality = 'measured' GROUP BY 1",
+    ),
+    Query(
+        "meter_day_peaks",
+        "SELECT count(*), sum(peak) FROM (SELECT max(kwh) AS peak FROM readings WHERE power_factor > 0.8 GROUP BY meter_id, date_trunc('day', read_at)) days",
     ),
 ]

@@ -164,6 +164,8 @@ impl Node {
             resources.limits = resources.limits.force_spilling(3);
             if config.node.0.is_multiple_of(2) {
                 resources.limits = resources.limits.force_time_order(24);
+            } else {
+                resources.limits = resources.limits.force_fusion(64);
             }
         }
         let mesh_config = MeshConfig {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::{Aggregate, Agreement, JoinKind, Plan, may_vary};
+use cutwise_algebra::{Aggregate, Agreement, JoinKind, Plan, Window, WindowFunction, may_vary};
 use cutwise_expression::{Expr, Function};
 use cutwise_runtime::{count_idle_cores, run_tasks};
 use cutwise_segment::{Part, TableSnapshot};
@@ -124,6 +124,7 @@ impl Slicer<'_> {
             Plan::Filter { .. } | Plan::Project { .. } => (0, 0),
             Plan::Aggregate(aggregate) if aggregate.is_optional => (0, 0),
             Plan::Aggregate(aggregate) => return self.slice_by_time(aggregate),
+            Plan::Window(window) => return self.slice_window(window),
             Plan::Join(join) if join.kind != JoinKind::Full => {
                 let row_counts = [
                     count_read_rows(&join.left, self.context)?,
@@ -186,21 +187,44 @@ impl Slicer<'_> {
         if aggregate.calls.iter().all(|(_, call)| call.is_mergeable() || is_percentile(call)) {
             return None;
         }
-        self.divide_parts(&ScanPipeline::from_plan(&aggregate.input, self.context)?)?;
-        let keys = aggregate.group_by.iter().map(|(_, key)| key.clone());
-        let arguments = keys.chain([Expr::bigint(self.thread_count as i64)]).collect();
-        let bucket = Expr::call(Function::HashBucket, arguments, DataType::BigInt);
+        let keys = aggregate.group_by.iter().map(|(_, key)| key.clone()).collect();
+        let predicates = self.list_hash_predicates(&aggregate.input, keys)?;
+        Some(
+            predicates.into_iter().map(|predicate| restrict_groups(aggregate, predicate)).collect(),
+        )
+    }
+
+    /// Divides the partitions by a hash. A limited rank may read only the first rows of a scan, so ranks
+    /// are not divided.
+    fn slice_window(self, window: &Window) -> Option<Vec<Slice>> {
+        use WindowFunction::{DenseRank, Rank, RowNumber};
+        if window
+            .calls
+            .iter()
+            .any(|(_, call)| matches!(call.function, RowNumber | Rank | DenseRank))
+        {
+            return None;
+        }
+        let create_slice = |predicate| {
+            let input = window.input.clone().filter(predicate);
+            Slice { plan: Plan::Window(Box::new(Window { input, ..window.clone() })), table: None }
+        };
+        let predicates = self.list_hash_predicates(&window.input, window.partition_by.clone())?;
+        Some(predicates.into_iter().map(create_slice).collect())
+    }
+
+    /// Returns a condition on `keys` for each thread, if `input` is a large scan. Each row satisfies one.
+    fn list_hash_predicates(self, input: &Plan, mut keys: Vec<Expr>) -> Option<Vec<Expr>> {
+        (!keys.is_empty()).then_some(())?;
+        self.divide_parts(&ScanPipeline::from_plan(input, self.context)?)?;
+        keys.push(Expr::bigint(self.thread_count as i64));
+        let bucket = Expr::call(Function::HashBucket, keys, DataType::BigInt);
         // The bucket is NULL if a key is.
         let bucket =
             Expr::call(Function::Coalesce, vec![bucket, Expr::bigint(0)], DataType::BigInt);
-        let create_slice = |index| {
-            restrict_groups(
-                aggregate,
-                Expr::predicate(Function::Equal, vec![bucket.clone(), Expr::bigint(index)]),
-            )
-        };
-        (!aggregate.group_by.is_empty())
-            .then(|| (0..self.thread_count as i64).map(create_slice).collect())
+        let create_predicate =
+            |index| Expr::predicate(Function::Equal, vec![bucket.clone(), Expr::bigint(index)]);
+        Some((0..self.thread_count as i64).map(create_predicate).collect())
     }
 
     /// Returns at least two lists of consecutive parts, with about equally many rows.

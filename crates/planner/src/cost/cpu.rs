@@ -1,7 +1,11 @@
 //! The CPU time of each local operator, on the node that has the most rows.
 
-use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Join, Plan, RangeCondition};
-use cutwise_expression::{Expr, Finalizer, Function};
+use std::collections::BTreeSet;
+
+use cutwise_algebra::{
+    Aggregate, AggregateCall, AggregateFunction, Join, JoinKind, Plan, RangeCondition,
+};
+use cutwise_expression::{ColumnId, Expr, Finalizer, Function};
 use cutwise_segment::{MAX_TEXT_DICTIONARY_LENGTH, MIN_PARTIAL_ROWS_PER_GROUP};
 use cutwise_types::DataType;
 use itertools::Itertools;
@@ -19,6 +23,14 @@ const SELECTED_VALUE_SECONDS: f64 = 6e-9;
 const SELECTED_VALUE_BYTES: f64 = 8.0;
 /// The time to add one value to a count or a sum of decimals. Exact sums of doubles take a multiple.
 const ADDEND_SECONDS: f64 = 0.5e-9;
+/// In an aggregate on stored codes: the time for one key of a row, and for all calls on one column.
+const CODED_KEY_SECONDS: f64 = 0.6e-9;
+const CODED_COLUMN_SECONDS: f64 = 1.2e-9;
+/// The least rows of such an aggregate, and the most values of a column or rows of a joined relation.
+const MIN_CODED_ROW_COUNT: f64 = 131_072.0;
+const MAX_CODED_VALUE_COUNT: f64 = 131_072.0;
+/// The time to search one long text, and to extract or replace a match in it.
+const PATTERN_SECONDS: (f64, f64) = (25e-9, 260e-9);
 /// The time to divide two numerics for a sum, and for any other use.
 const QUOTIENT_SECONDS: (f64, f64) = (4e-9, 20e-9);
 /// The time to output one group's exact sum of doubles and to round it, and to compute a variance
@@ -118,6 +130,73 @@ fn estimate_addend_seconds(call: &AggregateCall) -> f64 {
     }
 }
 
+/// Returns the time for one row of `aggregate`, if it runs on the codes of a scan.
+fn estimate_coded_seconds(
+    aggregate: &Aggregate,
+    input: &PlanAlternative,
+    group_count: f64,
+) -> Option<f64> {
+    let row_count = input.profile.get_largest_row_count();
+    let is_coded_key = |(_, key): &(ColumnId, Expr)| {
+        key.get_columns().len() == 1
+            && (key.get_type().is_datetime()
+                || input.profile.estimate_expr(key).distinct_count
+                    <= MAX_CODED_VALUE_COUNT * input.nodes.len() as f64)
+    };
+    let has_codes = row_count
+        >= MIN_CODED_ROW_COUNT.max(MIN_PARTIAL_ROWS_PER_GROUP as f64 * group_count)
+        && aggregate.group_by.iter().all(is_coded_key)
+        && aggregate.calls.iter().all(|(_, call)| call.is_mergeable());
+    match (&input.operator, &input.inputs[..]) {
+        _ if !has_codes => return None,
+        // The join is a lookup in a table of codes, and its price covers the aggregate's.
+        (Plan::Join(join), [left, right]) if join.keys.len() == 1 && join.residual.is_none() => {
+            let is_dimension = |side: &PlanAlternative| {
+                side.profile.get_largest_row_count() <= MAX_CODED_VALUE_COUNT
+            };
+            let is_coded_join = join.kind == JoinKind::Inner
+                && (is_scan_pipeline(left) && is_dimension(right)
+                    || is_scan_pipeline(right) && is_dimension(left));
+            return is_coded_join.then_some(CODED_KEY_SECONDS);
+        }
+        _ => is_scan_pipeline(input).then_some(())?,
+    }
+    let list_columns = |call: &AggregateCall| {
+        BTreeSet::from_iter(call.arguments.iter().flat_map(Expr::get_columns))
+    };
+    let (coded, others): (Vec<_>, Vec<_>) = aggregate
+        .calls
+        .iter()
+        .map(|(_, call)| call)
+        .partition(|call| list_columns(call).len() <= 1);
+    let column_count = coded.into_iter().flat_map(list_columns).unique().count().max(1);
+    let other_seconds: f64 = others
+        .into_iter()
+        .map(|call| CODED_COLUMN_SECONDS + 2.0 * estimate_addend_seconds(call))
+        .sum();
+    Some(
+        aggregate.group_by.len() as f64 * CODED_KEY_SECONDS
+            + column_count as f64 * CODED_COLUMN_SECONDS
+            + other_seconds,
+    )
+}
+
+/// The time for one row of the patterns in `operator` that read texts without a dictionary.
+fn estimate_pattern_seconds(operator: &Plan, input: &Profile) -> f64 {
+    let mut seconds = 0.0;
+    for root in operator.list_expressions() {
+        root.visit(&mut |expr| {
+            if let Some((Function::Pattern(_), [text, ..])) = expr.as_call() {
+                let columns = text.get_columns().into_iter().filter_map(|id| input.find_column(id));
+                let is_search = *expr.get_type() == DataType::Boolean;
+                seconds += count_texts_without_dictionary(columns).min(1.0)
+                    * if is_search { PATTERN_SECONDS.0 } else { PATTERN_SECONDS.1 };
+            }
+        });
+    }
+    seconds
+}
+
 /// Whether `call` is a percentile that needs no sort.
 fn is_selected_percentile(call: &AggregateCall) -> bool {
     use AggregateFunction::{PercentileCont, PercentileDisc};
@@ -173,7 +252,9 @@ impl CpuModel {
         };
         own_seconds
             + row_count
-                * (call_count * VALUE_SECONDS / 2.0 + estimate_exact_arithmetic_seconds(operator))
+                * (call_count * VALUE_SECONDS / 2.0
+                    + estimate_exact_arithmetic_seconds(operator)
+                    + estimate_pattern_seconds(operator, &input.profile))
     }
 
     /// The smaller input of a join is its hash table.
@@ -232,8 +313,11 @@ impl CpuModel {
         let exact_count =
             calls.iter().filter(|call| call.data_type == DataType::ExactFloat).count();
         let addend_seconds: f64 = calls.iter().copied().map(estimate_addend_seconds).sum();
-        let seconds = row_count
-            * (lookup_count * estimate_lookup_seconds(active_count) + addend_seconds)
+        let row_seconds =
+            estimate_coded_seconds(aggregate, input, group_count).unwrap_or_else(|| {
+                lookup_count * estimate_lookup_seconds(active_count) + addend_seconds
+            });
+        let seconds = row_count * row_seconds
             + group_count * (ENTRY_SECONDS + exact_count as f64 * EXACT_RESULT_SECONDS);
         let holistic = Vec::from_iter(calls.iter().copied().filter(|call| !call.is_mergeable()));
         if !holistic.is_empty() {
