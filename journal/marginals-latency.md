@@ -38,5 +38,5 @@ snapshot, or a cancelled one, left the two ends with different versions. A backg
 | The next five | 0.36 to 0.49 s | 0.32 to 0.37 s |
 | Busiest link of any traced query at 30 a minute | 58 kB | 6 kB |
 
-The changes were not run separately, but each removes its own messages from the paths. What remains is mostly the fourth cause: 50 hops of 7 ms. It is
+At 30 queries a minute the median fell from 0.72 to 0.41 s, and the slowest from 1.9 to 1.2 s. The changes were not run separately, but each removes its own messages from the paths. What remains is mostly the fourth cause: 50 hops of 7 ms. It is
 three times the limit, and belongs to the holder index.

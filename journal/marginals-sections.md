@@ -122,4 +122,6 @@ Prefetching every probe of the interner and two more random accesses, a cheaper 
 eliminates in doubles. Without its section compiler and its partition, this build would still take 12 s, so no single change reaches the aim. It would take a section file that refers to
 the table's rows instead of copying them, and that makes each query and write decode scattered blocks.
 
+The model of the full-size workload has 16 rows a factor instead of 4. Its first query on 62 million rows took 14 s of CPU time.
+
 The first replica had its file ready, but summarized writes only once it had been queried. Its first query could thus compile every section again. It now summarizes them as the home does.
