@@ -112,7 +112,16 @@ impl Block<'_> {
                 vec![self.build_extreme_measure(call.function, argument, filters, is_safe)]
             }
             (AggregateFunction::Sum, Some(argument)) => {
-                (self.expand_sum(argument, &filters, &mut range_checks))
+                let mut terms = self.expand_sum(argument, &filters, &mut range_checks);
+                let may_speculate = is_safe && self.planner.options.speculative_arithmetic;
+                if may_speculate
+                    && !range_checks.is_empty()
+                    && let Some((argument, _)) = self.bound_operands(strip_widening_casts(argument))
+                {
+                    terms = self.expand_sum(&argument, &filters, &mut range_checks);
+                    range_checks.clear();
+                }
+                terms
                     .into_iter()
                     .map(|term| self.build_measure(call.function, term, is_safe))
                     .collect()

@@ -7,3 +7,4 @@ mod factoring;
 pub mod filter_passes;
 pub mod join_order;
 pub mod measure;
+mod operand_bounds;
