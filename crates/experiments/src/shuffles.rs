@@ -29,7 +29,7 @@ struct Case {
     evaluate: fn(&Tables) -> i64,
 }
 
-const CASES: [Case; 10] = [
+const CASES: [Case; 11] = [
     Case {
         name: "count",
         sql: "SELECT count(*) FROM payments",
@@ -56,6 +56,13 @@ const CASES: [Case; 10] = [
         evaluate: |tables| {
             let groups = group_rows(tables, "payments").into_values();
             groups.map(|values| values.iter().sum()).max().unwrap_or(0)
+        },
+    },
+    Case {
+        name: "top_skewed",
+        sql: "SELECT count(*) FROM visits GROUP BY c0 ORDER BY count(*) DESC LIMIT 1",
+        evaluate: |tables| {
+            group_rows(tables, "visits").values().map(Vec::len).max().unwrap_or(0) as i64
         },
     },
     Case {
@@ -173,6 +180,7 @@ fn generate_tables(topology: &Topology, seed: u64, row_count: usize) -> Tables {
             spread_keys(spread_keys(table, 0, spacing), 1, spacing),
         );
     }
+    tables.insert("visits".to_owned(), generator.generate_skewed_table(row_count, 1 << 40));
     tables
 }
 

@@ -42,6 +42,7 @@ mod other_histories;
 mod outages;
 mod overload;
 mod pin_order;
+mod pinned_transfers;
 mod privileges;
 mod range_joins;
 mod readable_nodes;

@@ -5,3 +5,4 @@ pub mod explain;
 pub mod limits;
 pub mod routing;
 pub mod simplify;
+mod transfers;

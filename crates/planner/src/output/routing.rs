@@ -13,6 +13,7 @@ use crate::cost::network::{Collective, Transfer};
 use crate::output::column_names::ColumnNames;
 use crate::output::limits::choose_size_limit;
 use crate::output::simplify::simplify_operator;
+use crate::output::transfers::replace_reductions;
 use crate::planner::Planner;
 
 /// Below this ratio of busy time to latency, no packing can beat one shallow tree.
@@ -84,7 +85,8 @@ pub fn route_plan(
         exchanges: Vec::new(),
         estimates: BTreeMap::new(),
     };
-    let root = router.lower_alternative(root, &planner.coordinator_nodes)?;
+    let root =
+        router.lower_alternative(&replace_reductions(planner, root), &planner.coordinator_nodes)?;
     let Router { participants, mut routes, exchanges, estimates, .. } = router;
     let trees = routes.iter().flat_map(|route| &route.trees);
     let members =

@@ -22,7 +22,7 @@ const MAX_SINGLE_KEY_SHARE: f64 = 1e-4;
 const RANGE_WIDTH_FACTOR: i128 = 32;
 
 /// Estimates the share of the rows that have the most frequent value of `key`.
-fn estimate_greatest_share(profile: &Profile, key: &Expr) -> f64 {
+pub fn estimate_greatest_share(profile: &Profile, key: &Expr) -> f64 {
     let estimate = profile.estimate_expr(key);
     (estimate.distinct_count.recip() + estimate.get_significant_skew().sqrt())
         .max(estimate.null_fraction)
