@@ -6,7 +6,7 @@ use cutwise_topology::{MAX_FRAME_PAYLOAD_BYTES, Tree};
 use cutwise_types::{Error, NodeId, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::Communicator;
+use crate::{Communicator, FlowControl};
 
 /// The largest piece of a broadcast fills a frame. Below the smallest, CPU time outweighs the gain.
 const PIECE_BYTES: (usize, usize) = (400, MAX_FRAME_PAYLOAD_BYTES - 40);
@@ -50,28 +50,53 @@ impl Communicator {
 
     /// Returns the root's `payload` on every member. The other members pass `None`.
     pub async fn broadcast_bytes(&self, tree: &Tree, payload: Option<Bytes>) -> Result<Bytes> {
+        self.continue_broadcast(tree, payload, None).await
+    }
+
+    /// As [`Self::broadcast_bytes`], within the windows of `flow_control` if every member passes one.
+    pub async fn continue_broadcast(
+        &self,
+        tree: &Tree,
+        payload: Option<Bytes>,
+        mut flow_control: Option<&mut FlowControl>,
+    ) -> Result<Bytes> {
         let children = tree.list_children(self.rank());
-        let forward_piece = |piece: Bytes| {
-            children.iter().for_each(|&child| self.send_bytes(child, piece.clone()));
-        };
         let Some(parent) = tree.get_parent(self.rank()) else {
             let payload = payload.ok_or_else(|| Error::internal("a broadcast has no payload"))?;
             let piece_bytes = choose_piece_bytes(payload.len(), tree);
             for start in (0..payload.len().max(1)).step_by(piece_bytes) {
                 let end = payload.len().min(start + piece_bytes);
-                forward_piece(encode_message(&(end == payload.len(), payload.slice(start..end))));
+                let piece = encode_message(&(end == payload.len(), payload.slice(start..end)));
+                self.forward_piece(&children, &piece, flow_control.as_deref_mut()).await;
             }
             return Ok(payload);
         };
         let mut payload = Vec::new();
         loop {
             let piece = self.receive_bytes(parent).await;
-            forward_piece(piece.clone());
+            if let Some(flow_control) = &mut flow_control {
+                flow_control.return_credit(self, parent, piece.len());
+            }
+            self.forward_piece(&children, &piece, flow_control.as_deref_mut()).await;
             let (is_last, bytes): (bool, Bytes) = decode_message(&piece)?;
             payload.extend_from_slice(&bytes);
             if is_last {
                 return Ok(payload.into());
             }
+        }
+    }
+
+    async fn forward_piece(
+        &self,
+        children: &[NodeId],
+        piece: &Bytes,
+        mut flow_control: Option<&mut FlowControl>,
+    ) {
+        for &child in children {
+            if let Some(flow_control) = &mut flow_control {
+                flow_control.acquire_credit(self, child, piece.len()).await;
+            }
+            self.send_bytes(child, piece.clone());
         }
     }
 

@@ -17,7 +17,7 @@ use futures::future::{BoxFuture, Shared, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::oneshot;
 
-use crate::exchange::{RankSizes, StartedLookup, sum_delays};
+use crate::exchange::{RankSizes, SizeReports, StartedLookup};
 use crate::executor::RankExecutor;
 use crate::program::{QueryProgram, compute_shape};
 use crate::stage::{
@@ -55,7 +55,7 @@ pub(crate) struct Interpreter<'a> {
     context: &'a ProgramContext<'a>,
     holder_views: Vec<(&'a NamedIndex, HolderViewFuture)>,
     /// Carries the reports of the `SizeMeter`s to the coordinator.
-    pub size_reports: Communicator,
+    pub size_reports: Arc<SizeReports>,
     service_sender: mpsc::UnboundedSender<Service>,
 }
 
@@ -82,7 +82,7 @@ impl<'a> Interpreter<'a> {
         validation: oneshot::Receiver<u32>,
     ) -> JobResult<()> {
         let (service_sender, services) = mpsc::unbounded();
-        let size_reports = communicator.open_control_channel();
+        let size_reports = Arc::new(SizeReports::new(communicator.open_control_channel()));
         let interpreter = Self { context, holder_views, size_reports, service_sender };
         let validation = validation.shared();
         let answer = async {
@@ -98,8 +98,9 @@ impl<'a> Interpreter<'a> {
         let result = tokio::select! {
             biased;
             result = try_join(answer, run_services(services)) => result,
-            result = sum_delays(&interpreter.size_reports, &context.sizes, &context.rank.catalog.topology, &context.routes) => result,
+            result = interpreter.size_reports.relay_reports(&context.sizes, &context.rank.catalog.topology, &context.routes) => result,
         };
+        interpreter.size_reports.send_pending_reports(&context.routes);
         validation.await.ok();
         result.map(drop)
     }

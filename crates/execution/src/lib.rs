@@ -8,7 +8,7 @@ mod program;
 mod recursion;
 mod stage;
 
-pub use exchange::{ObservedSizes, RankSizes, SizeLog};
+pub use exchange::{ObservedSizes, RankSizes, SHARED_ROWS_CONTEXT, SizeLog};
 pub use executor::RankExecutor;
 pub use program::{
     QueryProgram, SizeCheck, SizingProgram, SizingResult, compute_shape, needs_central_tree,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cutwise_execution::SHARED_ROWS_CONTEXT;
 use cutwise_job::{Failure, Feedback, Stale};
 use cutwise_types::{Error, Numeric, SqlState, TableId};
 
@@ -19,6 +20,8 @@ pub(crate) struct PlanFeedback {
     pub allows_eager_aggregation: bool,
     /// False once a plan has exceeded the limit of a join or of memory.
     pub allows_optimistic_plan: bool,
+    /// False once a conservative plan has had no memory for the rows whose keys are on several nodes.
+    pub allows_key_locality: bool,
     pub replan_count: usize,
     /// The attempts that stopped early and found too few rows.
     pub failed_prefix_count: u32,
@@ -33,6 +36,7 @@ impl Default for PlanFeedback {
             allows_speculative_arithmetic: false,
             allows_eager_aggregation: false,
             allows_optimistic_plan: false,
+            allows_key_locality: true,
             replan_count: 0,
             failed_prefix_count: 0,
             refreshed_tables: BTreeSet::new(),
@@ -87,6 +91,8 @@ impl PlanFeedback {
             }
             SqlState::TOO_MANY_PAIRS | SqlState::OUT_OF_MEMORY => {
                 std::mem::take(&mut self.allows_optimistic_plan)
+                    || error.message.contains(SHARED_ROWS_CONTEXT)
+                        && std::mem::take(&mut self.allows_key_locality)
             }
             SqlState::PREFIX_EXHAUSTED => {
                 self.failed_prefix_count += 1;

@@ -168,6 +168,8 @@ impl QueryRun<'_> {
         let mut options = self.request.options.clone();
         options.planner.speculative_arithmetic = feedback.allows_speculative_arithmetic;
         options.planner.eager_aggregation = feedback.allows_eager_aggregation;
+        options.planner.holder_index &= feedback.allows_key_locality;
+        options.planner.key_directory &= feedback.allows_key_locality;
         if options.forces_replanning && feedback.replan_count > 0 {
             let seed = options.planner.perturbation_seed.unwrap_or(0);
             options.planner.perturbation_seed =

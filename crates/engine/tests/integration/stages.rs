@@ -141,8 +141,7 @@ async fn the_root_and_receivers_of_a_broadcast_spill() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "53200 out of query memory")]
-async fn known_bug_rows_with_a_shared_key_do_not_spill() {
+async fn rows_with_a_shared_key_that_exceed_the_memory_take_a_spilling_exchange() {
     let cluster = start_cluster().await;
     for _ in 0..20 {
         let insert = "INSERT INTO readings SELECT 1000, 0, 0 FROM generate_series(1, 10000)";

@@ -1,11 +1,12 @@
 //! Copies rows down packed trees, once for each link.
 
 use cutwise_algebra::Combine;
-use cutwise_collective::Communicator;
+use cutwise_collective::{Communicator, FlowControl};
 use cutwise_job::JobResult;
 use cutwise_topology::Route;
 use cutwise_types::Batch;
 use futures::future::try_join_all;
+use tokio::task::yield_now;
 
 use super::ExchangeRun;
 use super::chunks::{append_end_flag, decode_rows, encode_rows, split_by_weight, split_end_flag};
@@ -24,19 +25,20 @@ impl ExchangeRun<'_> {
         route: &Route,
         communicator: &Communicator,
     ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
+        let windows = &mut Vec::from_iter(route.trees.iter().map(|_| FlowControl::default()));
         if communicator.rank() == route.trees[0].0.root {
             let blocks = self.spilled_blocks.unwrap_or_default();
             for block in blocks {
                 let block_rows = self.read_block(block).await?;
-                self.broadcast_batch(block_rows, false, route, communicator).await?;
+                self.broadcast_batch(block_rows, false, route, windows, communicator).await?;
             }
-            let (rows, _) = self.broadcast_batch(rows, true, route, communicator).await?;
+            let (rows, _) = self.broadcast_batch(rows, true, route, windows, communicator).await?;
             return Ok((rows, blocks.to_vec()));
         }
         let mut received = ReceivedRows::new(self, 1);
         loop {
             let (batch, is_last) =
-                self.broadcast_batch(rows.clone(), true, route, communicator).await?;
+                self.broadcast_batch(rows.clone(), true, route, windows, communicator).await?;
             received.add_rows(batch).await?;
             if is_last {
                 let (mut batches, blocks) = received.finish();
@@ -49,13 +51,14 @@ impl ExchangeRun<'_> {
         }
     }
 
-    /// Returns the root's `rows` and `is_last`. Each tree carries a share of the encoded bytes. All
-    /// ranks acknowledge a batch that is not the last, which bounds the bytes in transit.
+    /// Returns the root's `rows` and `is_last`. Each tree carries a share of the encoded bytes. Each tree
+    /// has one of `windows`.
     async fn broadcast_batch(
         &self,
         rows: Batch,
         is_last: bool,
         route: &Route,
+        windows: &mut [FlowControl],
         communicator: &Communicator,
     ) -> JobResult<(Batch, bool)> {
         let (rank, column_count) = (communicator.rank(), self.fields.len());
@@ -76,43 +79,34 @@ impl ExchangeRun<'_> {
         };
         let byte_count = payload.as_ref().map_or(0, |payload| payload.len());
         self.meter.check_sender_bytes(byte_count as u64)?;
-        let ranges = (0..turn_count).flat_map(|turn| {
-            let [start, end] = [turn, turn + 1].map(|turn| byte_count * turn / turn_count);
-            split_by_weight(route, end - start, 0)
-                .into_iter()
-                .map(move |range| start + range.start..start + range.end)
-        });
-        let stripes = route
-            .trees
-            .iter()
-            .cycle()
-            .zip(ranges)
-            .enumerate()
+        let is_member = route.trees.iter().all(|(tree, _)| tree.contains(rank));
+        let payload = &payload;
+        let stripes = (route.trees.iter().zip(windows).enumerate())
             .filter(|(_, ((tree, _), _))| tree.contains(rank));
-        let stripes = stripes.map(|(index, ((tree, _), range))| {
-            let (channel, share) = (
-                communicator.open_channel(index),
-                payload.as_ref().map(|payload| append_end_flag(payload.slice(range), is_last)),
-            );
-            async move {
-                let (share, is_last) = split_end_flag(channel.broadcast_bytes(tree, share).await?);
-                if !is_last {
-                    channel.reduce(tree, (), |(), ()| {}).await?;
+        let stripes = stripes.map(|(index, ((tree, _), flow_control))| async move {
+            let (channel, mut shares) = (communicator.open_channel(index), Vec::new());
+            for turn in 0..turn_count {
+                let [start, end] = [turn, turn + 1].map(|turn| byte_count * turn / turn_count);
+                let range = split_by_weight(route, end - start, 0).swap_remove(index);
+                let share = payload.as_ref().map(|payload| {
+                    append_end_flag(payload.slice(start + range.start..start + range.end), is_last)
+                });
+                let share = channel.continue_broadcast(tree, share, Some(flow_control)).await?;
+                shares.push(split_end_flag(share));
+                if payload.is_some() && turn + 1 < turn_count {
+                    yield_now().await;
                 }
-                JobResult::Ok((share, is_last))
             }
+            JobResult::Ok(shares)
         });
         let shares = try_join_all(stripes.collect::<Vec<_>>()).await?;
-        let is_last = shares.iter().all(|(_, is_last)| *is_last);
-        let shares = Vec::from_iter(shares.into_iter().map(|(share, _)| share));
+        let is_last = shares.iter().flatten().all(|(_, is_last)| *is_last);
         if payload.is_some() {
             return Ok((rows, is_last));
         }
-        let bytes = if shares.len() == route.trees.len() * turn_count {
-            shares.concat()
-        } else {
-            Vec::new()
-        };
+        let list_shares = |turn: usize| shares.iter().map(move |shares| &shares[turn].0[..]);
+        let bytes =
+            Vec::from_iter((0..turn_count).filter(|_| is_member).flat_map(list_shares)).concat();
         let decoding = self
             .interpreter
             .compute_rows(bytes.len() / 16, move |_| decode_rows(&bytes, column_count));

@@ -12,6 +12,7 @@ mod private_rows;
 mod received_rows;
 mod reduce;
 mod shuffle;
+mod size_reports;
 mod sizes;
 mod slice;
 mod slice_history;
@@ -26,18 +27,24 @@ use cutwise_algebra::{Agreement, Combine, Exchange, ExchangeKind, Plan, Shuffle}
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_job::{Failure, JobResult};
-use cutwise_operators::combine_batches;
-use cutwise_types::{Batch, NodeSet, Result};
+use cutwise_operators::{Relation, combine_batches};
+use cutwise_types::{Batch, NodeSet, Result, SqlState};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::chunks::estimate_sorted_bytes;
 pub(crate) use self::lookup::StartedLookup;
+use self::size_reports::ReportPath;
+pub(crate) use self::size_reports::SizeReports;
 use self::sizes::SizeMeter;
+pub(crate) use self::sizes::SizeSummary;
 pub use self::sizes::{ObservedSizes, RankSizes, SizeLog};
-pub(crate) use self::sizes::{SizeSummary, sum_delays};
 use crate::interpreter::Interpreter;
 use crate::stage::{OutputSize, Overflow, SpilledBlock, Stage, StageOutput, StageOutputs};
 
+/// Marks a lack of memory that a plan with only spilling exchanges may avoid.
+pub const SHARED_ROWS_CONTEXT: &str = "exchanging the rows whose keys are on several nodes";
+/// The estimates leave out the headers of a batch, which exceed its values if it has few rows.
+const HEADER_BYTES_PER_COLUMN: u64 = 8;
 const MIN_ABORT_DELAY: Duration = Duration::from_millis(20);
 
 /// One run of an exchange on one rank.
@@ -62,10 +69,37 @@ impl Interpreter<'_> {
         inputs: StageOutputs,
         communicator: &Communicator,
     ) -> JobResult<StageOutput> {
-        let mut meter = self.create_meter(stage.id, exchange.limit, exchange.senders.len());
-        if let ExchangeKind::Reduce { route, .. } = exchange.kind {
-            meter.reduce_route = Some(route);
+        use ExchangeKind::{ToHolders, ToNode, ToOwner};
+        let holds_rows = matches!(exchange.kind, ToHolders { .. } | ToOwner { .. } | ToNode { .. });
+        match self.exchange_rows(stage, exchange, inputs, communicator).await {
+            Err(Failure::Error(error)) if holds_rows && error.state == SqlState::OUT_OF_MEMORY => {
+                Err(error.add_context(SHARED_ROWS_CONTEXT).into())
+            }
+            result => result,
         }
+    }
+
+    async fn exchange_rows(
+        &self,
+        stage: &Stage<'_>,
+        exchange: &Exchange,
+        inputs: StageOutputs,
+        communicator: &Communicator,
+    ) -> JobResult<StageOutput> {
+        let mut meter = self.create_meter(stage.id, exchange.limit, exchange.senders.len());
+        meter.report_path = match &exchange.kind {
+            ExchangeKind::Reduce { route, .. } => ReportPath::Reduce(*route),
+            ExchangeKind::Shuffle(shuffle)
+                if self
+                    .rank
+                    .control_tree
+                    .list_members()
+                    .is_subset(&shuffle.partitions.receivers) =>
+            {
+                ReportPath::ControlTree
+            }
+            _ => ReportPath::Direct,
+        };
         let byte_limit = meter.limit.sender_bytes;
         let key_count = match exchange.kind {
             ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. }
@@ -120,9 +154,15 @@ impl Interpreter<'_> {
             _ => Overflow::Hold,
         };
         let start_time = Instant::now();
-        let input = self.run_pipeline(stage, inputs, overflow).await?;
+        let input = match stage.pipeline {
+            Some(_) => self.run_pipeline(stage, inputs, overflow).await?,
+            // The output may have a further column.
+            None => Relation::empty(exchange.input.get_fields()).into(),
+        };
         let is_complete = input.deferred.is_none() || may_spill && input.spilled.is_some();
         let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
+        meter.max_unreported_bytes +=
+            HEADER_BYTES_PER_COLUMN * (1 + input.rows.fields.len() as u64);
         let is_tree =
             matches!(exchange.kind, ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. });
         let is_collective = is_tree || matches!(exchange.kind, ExchangeKind::Shuffle(_));

@@ -6,12 +6,10 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use cutwise_algebra::{RouteIndex, SizeLimit};
-use cutwise_collective::Communicator;
+use cutwise_algebra::SizeLimit;
 use cutwise_job::{Failure, JobResult};
 use cutwise_planner::ObservedSize;
 use cutwise_segment::DistinctSketch;
-use cutwise_topology::{Route, Topology};
 use cutwise_types::{NodeId, Result, mix_bits};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -19,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::chunks::{estimate_encoded_bytes, estimate_sorted_bytes, measure_sorted_bytes};
-use super::link_loads::LinkLoads;
+use super::size_reports::{ReportPath, SizeReports};
 use crate::interpreter::Interpreter;
 use crate::program::SizeCheck;
 use crate::stage::{OutputSize, StageId, StageOutput};
@@ -80,18 +78,10 @@ impl SizeLog {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct SizeReport {
-    stage_index: usize,
-    limit: SizeLimit,
-    reduce_route: Option<RouteIndex>,
-    byte_count: u64,
-}
-
 /// Measures one run of an exchange or a lookup on one rank.
 pub(crate) struct SizeMeter {
     pub limit: SizeLimit,
-    pub reduce_route: Option<RouteIndex>,
+    pub report_path: ReportPath,
     stage: StageId,
     sizes: Arc<RankSizes>,
     /// The bytes that the rank may send without a report.
@@ -99,8 +89,7 @@ pub(crate) struct SizeMeter {
     /// Whether the exchange runs once for each iteration of a recursion.
     is_repeated: bool,
     sent_bytes: Mutex<u64>,
-    coordinator: NodeId,
-    reports: Communicator,
+    reports: Arc<SizeReports>,
 }
 
 impl Interpreter<'_> {
@@ -149,7 +138,7 @@ impl Interpreter<'_> {
         };
         SizeMeter {
             limit,
-            reduce_route: None,
+            report_path: ReportPath::Direct,
             stage,
             sizes: self.sizes.clone(),
             max_unreported_bytes: (limit.expected_bytes
@@ -157,41 +146,8 @@ impl Interpreter<'_> {
                 / sender_count.max(1) as u64,
             is_repeated: self.is_recursive,
             sent_bytes: Mutex::new(0),
-            coordinator: self.rank.control_tree.root,
-            reports: self.size_reports.detach_clock(),
+            reports: self.size_reports.clone(),
         }
-    }
-}
-
-#[derive(Default)]
-struct StageDelay {
-    byte_count: u64,
-    links: LinkLoads,
-    ratio: f64,
-}
-
-/// Keeps `sizes.delay_ratio` current. Returns only an error.
-pub(crate) async fn sum_delays<T>(
-    reports: &Communicator,
-    sizes: &RankSizes,
-    topology: &Topology,
-    routes: &[Route],
-) -> JobResult<T> {
-    let mut stages: BTreeMap<usize, StageDelay> = BTreeMap::new();
-    loop {
-        let (sender, report): (_, SizeReport) = reports.receive_any().await?;
-        let SizeReport { stage_index, limit, reduce_route, byte_count } = report;
-        let stage = stages.entry(stage_index).or_default();
-        stage.byte_count += byte_count;
-        stage.ratio = stage.byte_count.saturating_sub(limit.expected_bytes) as f64
-            / limit.tolerated_bytes as f64;
-        // Even the expected bytes take longer if they cross fewer links than the plan assumes.
-        if let Some(route) = reduce_route.and_then(|index| routes.get(index)) {
-            stage.links.add_sender(topology, route, sender, byte_count, limit.merged_bytes);
-            let delay = 1e3 * stage.links.max_seconds - limit.expected_milliseconds as f64;
-            stage.ratio = stage.ratio.max(delay / limit.tolerated_milliseconds as f64);
-        }
-        sizes.delay_ratio.send_replace(stages.values().map(|stage| stage.ratio).sum());
     }
 }
 
@@ -230,14 +186,8 @@ impl SizeMeter {
         let reported_bytes = if *total > self.max_unreported_bytes { *total } else { 0 };
         *total += byte_count;
         if *total > self.max_unreported_bytes && !self.is_repeated {
-            let (stage_index, byte_count) = (self.stage.0, *total - reported_bytes);
-            let report = SizeReport {
-                stage_index,
-                limit: self.limit,
-                reduce_route: self.reduce_route,
-                byte_count,
-            };
-            self.reports.send(self.coordinator, &report);
+            let byte_count = *total - reported_bytes;
+            self.reports.add_report(self.stage, self.limit, self.report_path, byte_count);
         }
         *total
     }
@@ -256,32 +206,76 @@ impl SizeMeter {
 #[cfg(test)]
 mod tests {
     use cutwise_collective::LocalNetwork;
-    use cutwise_topology::Tree;
+    use cutwise_topology::{Route, Topology, Tree};
     use futures::FutureExt;
 
     use super::*;
 
     const COORDINATOR: NodeId = NodeId(10);
 
-    fn create_meter(limit: SizeLimit, reports: Communicator) -> SizeMeter {
-        SizeMeter {
-            limit,
-            reduce_route: None,
-            stage: StageId(1),
-            sizes: Arc::default(),
-            max_unreported_bytes: 50,
-            is_repeated: false,
-            sent_bytes: Mutex::new(0),
-            coordinator: COORDINATOR,
-            reports,
+    /// The coordinator has five neighbours, and each of them a further one.
+    struct Ranks {
+        topology: Topology,
+        routes: [Route; 1],
+        network: Arc<LocalNetwork>,
+        reports: Vec<Arc<SizeReports>>,
+    }
+
+    impl Ranks {
+        fn new() -> Self {
+            let links = Vec::from_iter((0..5).flat_map(|node| [(node, 10), (node, node + 5)]));
+            let parents = (0..11).map(|node| match node {
+                0..5 => Some(COORDINATOR),
+                5..10 => Some(NodeId(node - 5)),
+                _ => None,
+            });
+            let tree = Tree { root: COORDINATOR, parents: parents.collect() };
+            let network = LocalNetwork::new(11);
+            let create_reports =
+                |rank| Arc::new(SizeReports::new(network.create_communicator(NodeId(rank))));
+            Self {
+                topology: Topology::from_pairs(11, &links).unwrap(),
+                routes: [Route { trees: vec![(tree, 1)] }],
+                reports: (0..11).map(create_reports).collect(),
+                network,
+            }
+        }
+
+        fn create_meter(
+            &self,
+            rank: usize,
+            limit: SizeLimit,
+            report_path: ReportPath,
+        ) -> SizeMeter {
+            SizeMeter {
+                limit,
+                report_path,
+                stage: StageId(1),
+                sizes: Arc::default(),
+                max_unreported_bytes: 50,
+                is_repeated: false,
+                sent_bytes: Mutex::new(0),
+                reports: self.reports[rank].clone(),
+            }
+        }
+
+        /// Runs the ranks from the leaves to the coordinator.
+        fn compute_delay_ratio(&self) -> f64 {
+            let sizes = RankSizes::default();
+            for rank in (0..10).rev().chain([10]) {
+                let run =
+                    self.reports[rank].relay_reports::<()>(&sizes, &self.topology, &self.routes);
+                assert!(run.now_or_never().is_none());
+            }
+            *sizes.delay_ratio.borrow()
         }
     }
 
     #[test]
     fn summary_adds_the_largest_run_of_each_rank() {
-        let (network, mut total) = (LocalNetwork::new(2), SizeSummary::default());
-        for (rank, row_counts) in (0..).map(NodeId).zip([[1, 9, 2], [30, 4, 5]]) {
-            let meter = create_meter(SizeLimit::default(), network.create_communicator(rank));
+        let (ranks, mut total) = (Ranks::new(), SizeSummary::default());
+        for (rank, row_counts) in [[1, 9, 2], [30, 4, 5]].into_iter().enumerate() {
+            let meter = ranks.create_meter(rank, SizeLimit::default(), ReportPath::Direct);
             for row_count in row_counts {
                 meter.record_input(&OutputSize { row_count, ..OutputSize::default() }, true);
             }
@@ -291,20 +285,11 @@ mod tests {
         assert_eq!((size.row_count, size.sender_count), (39, 2));
     }
 
-    /// The coordinator has five neighbours, and each of them a further one. All send the expected bytes together.
-    #[test]
-    fn delay_of_a_reduce_is_that_of_its_busiest_link() {
-        let links = Vec::from_iter((0..5).flat_map(|node| [(node, 10), (node, node + 5)]));
-        let topology = Topology::from_pairs(11, &links).unwrap();
-        let parents = (0..11).map(|node| match node {
-            0..5 => Some(COORDINATOR),
-            5..10 => Some(NodeId(node - 5)),
-            _ => None,
-        });
-        let routes =
-            [Route { trees: vec![(Tree { root: COORDINATOR, parents: parents.collect() }, 1)] }];
+    /// All senders together send the expected bytes.
+    #[tokio::test]
+    async fn delay_of_a_reduce_is_that_of_its_busiest_link() {
         // A link carries `second_bytes` in a second, and the plan expects one second on each of five.
-        let second_bytes = topology.get_links()[0].get_bytes_per_second() as u64;
+        let second_bytes = Ranks::new().topology.get_links()[0].get_bytes_per_second() as u64;
         let expected_bytes = 5 * second_bytes;
         for (senders, merged_bytes, expected) in [
             (&[0, 1, 2, 3, 4][..], expected_bytes, 0.0),
@@ -320,23 +305,20 @@ mod tests {
                 merged_bytes,
                 ..SizeLimit::default()
             };
-            let network = LocalNetwork::new(11);
-            let reports = network.create_communicator(COORDINATOR);
+            let ranks = Ranks::new();
             for &rank in senders {
-                let meter = create_meter(limit, network.create_communicator(NodeId(rank)));
-                SizeMeter { reduce_route: Some(0), ..meter }
-                    .report_bytes(expected_bytes / senders.len() as u64);
+                let meter = ranks.create_meter(rank, limit, ReportPath::Reduce(0));
+                meter.report_bytes(expected_bytes / senders.len() as u64);
             }
-            let sizes = RankSizes::default();
-            assert!(
-                sum_delays::<()>(&reports, &sizes, &topology, &routes).now_or_never().is_none()
-            );
-            assert_eq!(*sizes.delay_ratio.borrow(), expected, "{senders:?}");
+            assert_eq!(ranks.compute_delay_ratio(), expected, "{senders:?}");
+            let is_relayed =
+                |&(source, target): &(NodeId, NodeId)| source.0 < 5 || target != COORDINATOR;
+            assert!(ranks.network.get_sent_bytes().keys().all(is_relayed));
         }
     }
 
-    #[test]
-    fn delay_is_the_excess_of_all_senders_together() {
+    #[tokio::test]
+    async fn delay_is_the_excess_of_all_senders_together() {
         let limit = SizeLimit {
             expected_bytes: 400,
             tolerated_bytes: 400,
@@ -346,18 +328,14 @@ mod tests {
         for (byte_counts, expected) in
             [(&[50; 10][..], 0.0), (&[400], 0.0), (&[100; 10], 1.5), (&[500, 500, 2], 1.5)]
         {
-            let network = LocalNetwork::new(11);
-            let reports = network.create_communicator(COORDINATOR);
-            for (rank, byte_count) in (0..).map(NodeId).zip(byte_counts) {
-                let meter = create_meter(limit, network.create_communicator(rank));
-                for _ in 0..2 {
-                    meter.add_routed_bytes(byte_count / 2).unwrap();
+            for path in [ReportPath::Direct, ReportPath::ControlTree] {
+                let ranks = Ranks::new();
+                for (rank, byte_count) in byte_counts.iter().enumerate() {
+                    let meter = ranks.create_meter(rank, limit, path);
+                    (0..2).for_each(|_| meter.add_routed_bytes(byte_count / 2).unwrap());
                 }
+                assert_eq!(ranks.compute_delay_ratio(), expected, "{byte_counts:?}");
             }
-            let sizes = RankSizes::default();
-            let topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
-            assert!(sum_delays::<()>(&reports, &sizes, &topology, &[]).now_or_never().is_none());
-            assert_eq!(*sizes.delay_ratio.borrow(), expected, "{byte_counts:?}");
         }
     }
 }
