@@ -16,6 +16,8 @@ use crate::joins::measure::{CallList, Measure, Product, create_positive_test};
 
 /// A node aggregates this many rows in a few milliseconds.
 const MAX_SMALL_ROW_COUNT: f64 = 100_000.0;
+/// A nearly unique key is not grouped unless a random row has more rows with its value.
+const MAX_EQUAL_ROW_COUNT: f64 = 16.0;
 
 impl BlockSearch<'_> {
     /// Lists the columns that the operators above the join of `atoms` read, besides its products.
@@ -170,7 +172,12 @@ impl BlockSearch<'_> {
         }
         let profile = &sub_plan.alternative.profile;
         let keys = profile.profile_keys(&keys.iter().map(Field::to_expr).collect_vec());
-        if keys.iter().any(|key| key.estimate.is_nearly_unique) {
+        // One frequent value among unique ones would make a later join quadratic.
+        let has_frequent_value = |skew: f64| skew * profile.row_count > MAX_EQUAL_ROW_COUNT;
+        if keys.iter().any(|key| {
+            key.estimate.is_nearly_unique
+                && !has_frequent_value(key.estimate.get_significant_skew())
+        }) {
             return Some(false);
         }
         // A missing aggregate can make a later join explode, whereas a small one costs little.
