@@ -18,8 +18,9 @@ use crate::scan::ScanPipeline;
 use crate::stream::{Flow, Sink};
 use crate::{LocalContext, Reservation};
 
-/// More slices than threads even out their different speeds.
-const SLICES_PER_THREAD: usize = 4;
+/// More slices than threads even out their different speeds. Slices that have the same groups would each
+/// build and output all of those, so there is only one for each thread.
+const TIME_SLICES_PER_THREAD: usize = 4;
 /// Each slice evaluates the other inputs of its joins again, so it must be this many times larger.
 const MIN_ROWS_PER_REPEATED_ROW: usize = 32;
 /// The least query memory for each thread.
@@ -118,7 +119,7 @@ impl Slicer<'_> {
                 let snapshot = TableSnapshot { parts: parts.into_iter().cloned().collect() };
                 Slice { plan: plan.clone(), table: Some((table, Arc::new(snapshot))) }
             };
-            return Some(self.divide_parts(&pipeline)?.into_iter().map(create_slice).collect());
+            return Some(self.divide_parts(&pipeline, 1)?.into_iter().map(create_slice).collect());
         }
         let (child_index, repeated_row_count) = match plan {
             Plan::Filter { .. } | Plan::Project { .. } => (0, 0),
@@ -153,7 +154,7 @@ impl Slicer<'_> {
     /// Divides the groups by ranges of a key that ascends with the stored rows, as a time bucket does.
     fn slice_by_time(self, aggregate: &Aggregate) -> Option<Vec<Slice>> {
         let pipeline = ScanPipeline::from_plan(&aggregate.input, self.context)?;
-        let ranges = self.divide_parts(&pipeline)?;
+        let ranges = self.divide_parts(&pipeline, TIME_SLICES_PER_THREAD)?;
         let (key, bounds) = aggregate.group_by.iter().find_map(|(_, key)| {
             let maxima = ranges.iter().map(|parts| pipeline.find_greatest_value(key, parts));
             let mut bounds = Vec::from_iter(maxima.flatten());
@@ -216,7 +217,7 @@ impl Slicer<'_> {
     /// Returns a condition on `keys` for each thread, if `input` is a large scan. Each row satisfies one.
     fn list_hash_predicates(self, input: &Plan, mut keys: Vec<Expr>) -> Option<Vec<Expr>> {
         (!keys.is_empty()).then_some(())?;
-        self.divide_parts(&ScanPipeline::from_plan(input, self.context)?)?;
+        self.divide_parts(&ScanPipeline::from_plan(input, self.context)?, 1)?;
         keys.push(Expr::bigint(self.thread_count as i64));
         let bucket = Expr::call(Function::HashBucket, keys, DataType::BigInt);
         // The bucket is NULL if a key is.
@@ -228,13 +229,17 @@ impl Slicer<'_> {
     }
 
     /// Returns at least two lists of consecutive parts, with about equally many rows.
-    fn divide_parts(&self, pipeline: &ScanPipeline<'_>) -> Option<Vec<Vec<&Part>>> {
+    fn divide_parts(
+        &self,
+        pipeline: &ScanPipeline<'_>,
+        slices_per_thread: usize,
+    ) -> Option<Vec<Vec<&Part>>> {
         let parts = pipeline.list_candidate_parts(self.context).ok()?;
         let row_count: usize = parts.iter().map(|part| part.row_count()).sum();
         let limits = &self.context.resources.limits;
         let min_row_count =
             limits.slice_row_count.max(MIN_ROWS_PER_REPEATED_ROW * self.repeated_row_count);
-        let slice_count = (row_count / min_row_count).min(SLICES_PER_THREAD * self.thread_count);
+        let slice_count = (row_count / min_row_count).min(slices_per_thread * self.thread_count);
         let (mut lists, mut first_row) = (vec![Vec::new(); slice_count.max(1)], 0);
         for part in parts.into_iter().filter(|part| part.row_count() > 0) {
             lists[(first_row + part.row_count() / 2) * slice_count / row_count].push(part);

@@ -21,6 +21,8 @@ const MIN_ROW_COUNT: f64 = 65_536.0;
 const ROW_SECONDS: f64 = 4e-9;
 /// The time of one row in one call with a queue for each key.
 const FRAME_SECONDS: f64 = 8e-9;
+/// As `ROW_SECONDS`, and to assign the row to its group.
+const AGGREGATED_ROW_SECONDS: f64 = 12e-9;
 const GROUP_SECONDS: f64 = 3e-9;
 const PAIR_SECONDS: f64 = 4e-9;
 /// An input with fewer than one in this many rows of the other is sorted.
@@ -48,7 +50,7 @@ pub fn estimate_operator_seconds(
                 !keys.clone().any(|key| has_distinguishable_equal_values(key.get_type()))
                     && keys.any(|key| is_ordered_by(input, key))
                     && aggregate.calls.iter().all(|(_, call)| call.is_mergeable());
-            let row_seconds = ROW_SECONDS + aggregate.calls.len() as f64 * VALUE_SECONDS;
+            let row_seconds = AGGREGATED_ROW_SECONDS + aggregate.calls.len() as f64 * VALUE_SECONDS;
             is_ordered.then_some(row_count * row_seconds + output_count * GROUP_SECONDS)
         }
         _ => None,
