@@ -60,7 +60,7 @@ pub(crate) fn aggregate_pipeline(
         context,
     };
     let parts = pipeline.get_parts(context)?;
-    match aggregate_summaries(&scan, &aggregation, is_optional, parts, sink)? {
+    match aggregate_summaries(&scan, &aggregation, parts, sink)? {
         Some(flow) => Ok(flow),
         None => aggregate_with_cache(&scan, &aggregation, is_optional, parts, sink),
     }

@@ -180,28 +180,6 @@ fn sums_of_any_floats_are_exact_with_deleted_rows_and_spilling() {
 }
 
 #[test]
-fn optional_aggregate_by_key_and_day_merges_each_segment_by_itself() {
-    let bytes = encode_segment(create_voltage);
-    let (plain, summarized) = (open_segment(&bytes), open_segment(&bytes));
-    assert!(attach_summary(&summarized, encode_summary(&plain)));
-    let Plan::Aggregate(mut by_day) = create_plan(DAY / 2) else { panic!("expected an aggregate") };
-    by_day.group_by.push((ColumnId(5), get_column(0).cast_to(DataType::Date)));
-    by_day.is_optional = true;
-    let fields = Plan::Aggregate(by_day.clone()).get_fields();
-    let merge_call = |(field, (_, call)): (&Field, &(ColumnId, AggregateCall))| {
-        let function = call.function.get_merge_function();
-        (field.id, AggregateCall::new(function, vec![field.to_expr()], field.data_type.clone()))
-    };
-    let calls = fields[2..].iter().zip(&by_day.calls).map(merge_call).collect();
-    let keys = fields[..2].iter().map(|field| (field.id, field.to_expr())).collect();
-    let plan = Plan::Aggregate(by_day).aggregate(keys, calls);
-    let mut context = create_context(&summarized, &[31_000]);
-    context.resources.limits = context.resources.limits.force_spilling(100);
-    let expected = get_sorted_rows(&plan, &create_context(&plain, &[31_000]));
-    assert!(expected.len() == 400 && get_sorted_rows(&plan, &context) == expected);
-}
-
-#[test]
 fn damaged_summary_is_discarded_and_that_of_another_segment_is_refused() {
     let (bytes, plan) = (encode_segment(create_voltage), create_plan(0));
     let (plain, mut discarded_count) = (open_segment(&bytes), 0);

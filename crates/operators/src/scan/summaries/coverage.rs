@@ -11,7 +11,6 @@ use super::time_tests::TimeTests;
 use super::translator::Translator;
 use crate::aggregate::Aggregation;
 use crate::runtime_filter::RuntimeFilter;
-use crate::scan::list_columns;
 use crate::scan::part_scanner::{PartScan, get_segment};
 
 /// A deleted row excludes its key instead of its period, if there are this many keys for each such row.
@@ -124,19 +123,6 @@ impl RollupScan {
             terms,
         };
         Some((plan, saving))
-    }
-
-    /// Returns the rollup's number of groups if the aggregation's keys depend on the time and on the
-    /// rollup's first key, and otherwise zero.
-    pub fn count_periodic_groups(&self) -> usize {
-        let (rollup, ids) = (&self.summary.rollups[self.rollup_index], list_columns(&self.keys));
-        let reads_time =
-            ids.last().is_some_and(|id| id.0 as usize >= rollup.layout.key_columns.len());
-        if reads_time && ids.len() > 1 && ids[0] == ColumnId(0) {
-            rollup.groups.row_count()
-        } else {
-            0
-        }
     }
 
     /// `part` is that of [`Self::plan`].

@@ -27,12 +27,10 @@ use crate::aggregate::{Aggregation, Aggregator, aggregate_rows};
 use crate::relation::evaluate_all;
 use crate::stream::{Flow, Sink, try_continue};
 
-/// Returns `None`, and outputs nothing, if no summary is of use or one is damaged. If the aggregation
-/// `is_optional`, it may output several rows for a group.
+/// Returns `None`, and outputs nothing, if no summary is of use or one is damaged.
 pub(super) fn aggregate_summaries(
     scan: &PartScan<'_>,
     aggregation: &Aggregation,
-    is_optional: bool,
     parts: &[Part],
     sink: &mut Sink<'_>,
 ) -> Result<Option<Flow>> {
@@ -45,39 +43,11 @@ pub(super) fn aggregate_summaries(
     if plans.iter().all(Option::is_none) {
         return Ok(None);
     }
-    let group_count: usize = plans.iter().flatten().map(RollupScan::count_periodic_groups).sum();
-    if !is_optional || group_count <= scan.context.resources.limits.table_key_count / 2 {
-        return merge_rollups(scan, aggregation, parts, &plans, sink);
-    }
-    // Segments then have mostly different groups. A table for each stays in the cache, and the last
-    // merge passes their groups through.
-    let produce_groups = |sink: &mut Sink<'_>| {
-        for (part, plan) in parts.chunks(1).zip(plans.chunks(1)) {
-            try_continue!(match merge_rollups(scan, &partial_aggregation, part, plan, sink)? {
-                Some(flow) => Ok(flow),
-                None => aggregate_parts(scan, &partial_aggregation, true, part, sink),
-            });
-        }
-        Ok(Flow::Continue(()))
-    };
-    let columns = list_positions(0..aggregation.keys.len() + aggregation.calls.len());
-    aggregate_rows(&merge_aggregation, true, &columns, produce_groups, scan.context, sink).map(Some)
-}
-
-/// Outputs each group of `parts` once. Returns `None`, and outputs nothing, if a summary is damaged.
-fn merge_rollups(
-    scan: &PartScan<'_>,
-    aggregation: &Aggregation,
-    parts: &[Part],
-    plans: &[Option<RollupScan>],
-    sink: &mut Sink<'_>,
-) -> Result<Option<Flow>> {
-    let (partial_aggregation, merge_aggregation) = split_aggregation(aggregation);
     let columns = list_positions(0..aggregation.keys.len() + aggregation.calls.len());
     let mut merger = Aggregator::new(&merge_aggregation, scan.context);
     let merge_groups = &mut |groups: Batch| merger.add_chunk(&columns, &groups).map(Flow::Continue);
     let other_parts =
-        match stream_covered_rows(scan, &partial_aggregation, parts, plans, merge_groups) {
+        match stream_covered_rows(scan, &partial_aggregation, parts, &plans, merge_groups) {
             Err(error) if error.state == SqlState::DATA_CORRUPTED => {
                 let damaged = plans.iter().flatten().filter(|plan| plan.summary.is_corrupted());
                 damaged.for_each(|plan| plan.segment.discard_summary());

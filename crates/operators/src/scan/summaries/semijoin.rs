@@ -77,7 +77,7 @@ pub(crate) fn aggregate_semijoin(
             .add_chunk(&ids, &groups.select_columns(&merged_columns).take(&rows))
             .map(Flow::Continue)
     };
-    if aggregate_summaries(&PartScan { filters, ..scan }, &by_key, true, parts, &mut merge_groups)?
+    if aggregate_summaries(&PartScan { filters, ..scan }, &by_key, parts, &mut merge_groups)?
         .is_none()
     {
         return Ok(None);
