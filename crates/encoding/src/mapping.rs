@@ -198,12 +198,17 @@ fn list_used_codes(codes: &[u32]) -> (Vec<i64>, Vec<i64>) {
         codes.dedup();
         return (codes, indexes);
     }
-    let mut is_used = vec![false; span + 1];
-    codes.iter().for_each(|code| is_used[(code - min) as usize] = true);
-    let (offsets, mut ranks) = (find_set_indexes(&is_used), vec![0u32; span + 1]);
+    rank_dense_integers(&codes, min, max)
+}
+
+/// As [`rank_integers`], in time and space proportional to the range from `min` to `max`.
+fn rank_dense_integers(values: &[i64], min: i64, max: i64) -> (Vec<i64>, Vec<i64>) {
+    let mut is_used = vec![false; (max - min) as usize + 1];
+    values.iter().for_each(|value| is_used[(value - min) as usize] = true);
+    let (offsets, mut ranks) = (find_set_indexes(&is_used), vec![0u32; is_used.len()]);
     (0..).zip(&offsets).for_each(|(rank, &offset)| ranks[offset as usize] = rank);
-    codes.iter_mut().for_each(|code| *code = ranks[(*code - min) as usize].into());
-    (map_slice(&offsets, move |offset| min + i64::from(offset)), codes)
+    let indexes = map_slice(values, |value| ranks[(value - min) as usize].into());
+    (map_slice(&offsets, move |offset| min + i64::from(offset)), indexes)
 }
 
 /// Returns the distinct `values` in ascending order and each value's index into them, or `None`
@@ -211,9 +216,7 @@ fn list_used_codes(codes: &[u32]) -> (Vec<i64>, Vec<i64>) {
 pub fn rank_integers(values: &[i64], max_distinct_count: usize) -> Option<(Vec<i64>, Vec<i64>)> {
     let (min, max) = find_min_max(values).unwrap_or_default();
     if max.abs_diff(min) < values.len() as u64 {
-        let offsets = map_slice(values, move |value| value.wrapping_sub(min) as u32);
-        let (used_offsets, indexes) = list_used_codes(&offsets);
-        let entries = map_slice(&used_offsets, move |offset| min + offset);
+        let (entries, indexes) = rank_dense_integers(values, min, max);
         return (entries.len() <= max_distinct_count).then_some((entries, indexes));
     }
     let mut first_indexes = hashbrown::HashMap::with_capacity(values.len().min(256));

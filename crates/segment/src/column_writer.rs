@@ -1,5 +1,6 @@
 //! Chooses the format of a column and writes its blocks.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -53,21 +54,21 @@ pub(crate) fn write_column(
 }
 
 /// Writes the dictionary, if any. Returns the format and the integer to store for each row.
-fn choose_format(
-    column: &Column,
+fn choose_format<'a>(
+    column: &'a Column,
     distinct_estimate: usize,
     fragment_dictionary: &mut FragmentDictionary,
     output: &mut Vec<u8>,
-) -> (ColumnFormat, Option<Vec<i64>>) {
+) -> (ColumnFormat, Option<Cow<'a, [i64]>>) {
     let start = output.len();
-    if let Some((mapping, integers)) = IntegerMapping::map_column(column) {
+    if let Some((mapping, integers)) = map_column(column) {
         if is_dictionary_smaller(&integers, distinct_estimate)
             && let Some((entries, mut indexes)) = rank_integers(&integers, integers.len() / 3)
         {
             let entries = fragment_dictionary.extend_integers(mapping, entries, &mut indexes);
             output.extend(encode_integer_set(&entries));
             let extent = Extent::from_suffix(output, start);
-            return (ColumnFormat::IntegerDictionary(mapping, extent), Some(indexes));
+            return (ColumnFormat::IntegerDictionary(mapping, extent), Some(indexes.into()));
         }
         return (ColumnFormat::Direct(mapping), Some(integers));
     }
@@ -83,10 +84,23 @@ fn choose_format(
             let entries = ColumnData::Text { dictionary: Arc::new(texts), codes };
             output.extend(encode_batch(&Batch::new(vec![Arc::new(entries.into())], entry_count)));
             let extent = Extent::from_suffix(output, start);
-            return (ColumnFormat::TextDictionary(extent), Some(indexes));
+            return (ColumnFormat::TextDictionary(extent), Some(indexes.into()));
         }
     }
     (ColumnFormat::Batches, None)
+}
+
+/// As [`IntegerMapping::map_column`], without a copy if the column has those integers.
+fn map_column(column: &Column) -> Option<(IntegerMapping, Cow<'_, [i64]>)> {
+    match (&column.data, &column.nulls) {
+        (ColumnData::Integer(values), None) => Some((IntegerMapping::Integer, values.into())),
+        (&ColumnData::Decimal { scale, ref mantissas }, None) => {
+            Some((IntegerMapping::Decimal { scale }, mantissas.into()))
+        }
+        _ => {
+            IntegerMapping::map_column(column).map(|(mapping, integers)| (mapping, integers.into()))
+        }
+    }
 }
 
 fn is_dictionary_smaller(integers: &[i64], distinct_estimate: usize) -> bool {

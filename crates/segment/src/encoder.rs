@@ -32,7 +32,7 @@ impl SegmentEncoder {
     pub fn with_row_ids(row_ids: &[u64]) -> Self {
         let first_row_id = row_ids.iter().copied().min().unwrap_or(0);
         let mut offsets = Vec::from_iter(row_ids.iter().map(|id| (id - first_row_id) as u32));
-        let permutation = find_key_order(&offsets).map(|rows| {
+        let permutation = find_offset_order(&offsets).map(|rows| {
             offsets = rows.iter().map(|&row| offsets[row as usize]).collect();
             Permutation::new(&invert_permutation(&rows))
         });
@@ -93,4 +93,16 @@ impl SegmentEncoder {
         output.extend(crc32fast::hash(&output[footer_start..]).to_le_bytes());
         output.into_boxed_slice().into()
     }
+}
+
+/// As [`find_key_order`], for distinct `offsets`.
+fn find_offset_order(offsets: &[u32]) -> Option<Vec<u32>> {
+    let span = *offsets.iter().max()? as usize + 1;
+    if span > 2 * offsets.len() || offsets.is_sorted() {
+        return find_key_order(offsets);
+    }
+    let mut rows = vec![u32::MAX; span];
+    (0..).zip(offsets).for_each(|(row, &offset)| rows[offset as usize] = row);
+    rows.retain(|&row| row != u32::MAX);
+    Some(rows)
 }

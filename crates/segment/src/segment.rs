@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use cutwise_disk::FileReader;
 use cutwise_encoding::decode_integer_set;
-use cutwise_types::{Batch, Column, Error, Result, SqlState};
+use cutwise_types::{Batch, Column, ColumnData, Error, Result, SqlState};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -222,12 +222,17 @@ impl Segment {
         let Some(reader) = self.open_column(column_index)?.filter(|_| !rows.is_empty()) else {
             return Ok(Column::nulls(rows.len()));
         };
-        let mut blocks = Vec::new();
+        let mut blocks: Vec<Column> = Vec::new();
         for block_index in rows.start / BLOCK_ROW_COUNT..rows.end.div_ceil(BLOCK_ROW_COUNT) {
             let Range { start, end } = self.get_block_rows(block_index);
             let overlap = rows.start.max(start) - start..rows.end.min(end) - start;
             let block = reader.read_block(block_index)?;
-            blocks.push(if overlap.len() == block.len() { block } else { block.slice(overlap) });
+            let block = if overlap.len() == block.len() { block } else { block.slice(overlap) };
+            if !reader.is_packed()
+                || !blocks.last_mut().is_some_and(|column| try_append(column, &block, rows.len()))
+            {
+                blocks.push(block);
+            }
         }
         if blocks.len() == 1 {
             return Ok(blocks.swap_remove(0));
@@ -287,6 +292,38 @@ impl std::fmt::Debug for Segment {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "Segment({}, {} rows)", self.id, self.row_count())
     }
+}
+
+/// Appends `block` while it is in the processor's cache, if it has the representation of `column`, which
+/// will have up to `capacity` rows.
+fn try_append(column: &mut Column, block: &Column, capacity: usize) -> bool {
+    use ColumnData::{Boolean, Decimal, Float, Integer, Text};
+    fn append<T: Clone>(values: &mut Vec<T>, more: &[T], capacity: usize) {
+        values.reserve_exact(capacity - values.len());
+        values.extend_from_slice(more);
+    }
+    let length = column.len();
+    match (&mut column.data, &block.data) {
+        (Boolean(values), Boolean(more)) => append(values, more, capacity),
+        (Integer(values), Integer(more)) => append(values, more, capacity),
+        (Float(values), Float(more)) => append(values, more, capacity),
+        (Decimal { scale, mantissas }, Decimal { scale: other, mantissas: more })
+            if scale == other =>
+        {
+            append(mantissas, more, capacity)
+        }
+        (Text { dictionary, codes }, Text { dictionary: other, codes: more })
+            if Arc::ptr_eq(dictionary, other) =>
+        {
+            append(codes, more, capacity)
+        }
+        _ => return false,
+    }
+    if let Some(more) = &block.nulls {
+        append(column.nulls.get_or_insert_with(|| vec![false; length]), more, capacity);
+    }
+    column.nulls.iter_mut().for_each(|nulls| nulls.resize(length + block.len(), false));
+    true
 }
 
 /// `bytes` are the footer and the trailer.

@@ -1,7 +1,9 @@
 //! A HyperLogLog sketch of the number of distinct values, with a standard error of 6.5%.
 
-use cutwise_types::{Column, hash_column};
+use cutwise_types::{Column, ColumnData, hash_column};
 use serde::{Deserialize, Serialize};
+
+use crate::BLOCK_ROW_COUNT;
 
 const INDEX_BITS: u32 = 8;
 const REGISTER_COUNT: usize = 1 << INDEX_BITS;
@@ -24,11 +26,17 @@ impl DistinctSketch {
                 *register = rank + 1;
             }
         };
-        match (hash_column(column), &column.nulls) {
-            (hashes, None) => hashes.into_iter().for_each(add_hash),
-            (hashes, Some(nulls)) => (hashes.into_iter().zip(nulls))
-                .filter(|(_, is_null)| !**is_null)
-                .for_each(|(hash, _)| add_hash(hash)),
+        // The hashes of a slice stay in the cache. Those of texts are computed once for the dictionary.
+        let is_text = matches!(column.data, ColumnData::Text { .. });
+        let slice_length = if is_text { column.len().max(1) } else { BLOCK_ROW_COUNT };
+        for start in (0..column.len()).step_by(slice_length) {
+            let slice = column.slice(start..column.len().min(start + slice_length));
+            match (hash_column(&slice), &slice.nulls) {
+                (hashes, None) => hashes.into_iter().for_each(&mut add_hash),
+                (hashes, Some(nulls)) => (hashes.into_iter().zip(nulls))
+                    .filter(|(_, is_null)| !**is_null)
+                    .for_each(|(hash, _)| add_hash(hash)),
+            }
         }
         Self { registers }
     }

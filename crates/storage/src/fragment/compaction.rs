@@ -10,6 +10,7 @@ use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_segment::{
     Part, PartRows, SEGMENT_ROW_COUNT, Segment, SegmentEncoder, find_key_order, find_time_order,
 };
+use cutwise_types::simd::take_indexes;
 use cutwise_types::{Batch, Result};
 use roaring::RoaringBitmap;
 
@@ -50,13 +51,26 @@ pub(crate) fn plan_merge(table: &Table, memory: &MemoryBudget) -> Option<Range<u
         let run = extend_run(table, last_index, compute_max_decoded_bytes(memory));
         let row_counts =
             table.parts[run.clone()].iter().map(|stored| stored.part.count_live_rows());
-        if run.len() >= MIN_MERGED_PART_COUNT
+        if run.len() >= MIN_MERGED_PART_COUNT && !should_grow(&table.parts[run.clone()], memory)
             || run.len() > 1 && row_counts.sum::<usize>() >= MIN_FINAL_ROW_COUNT
         {
             return Some(run);
         }
         should_rewrite(&table.parts[last_index]).then_some(last_index..last_index + 1)
     })
+}
+
+/// Whether `run` should wait for more parts. Its merge would only be an input of that of a final segment.
+fn should_grow(run: &[StoredPart], memory: &MemoryBudget) -> bool {
+    let id_count = (run[run.len() - 1].part.next_row_id() - run[0].part.first_row_id) as usize;
+    let estimate_final_bytes = |count_bytes: fn(&Part) -> usize| {
+        run.iter().map(|stored| count_bytes(&stored.part)).sum::<usize>() * SEGMENT_ROW_COUNT
+            / id_count
+    };
+    (SEGMENT_ROW_COUNT / 3..MIN_FINAL_ROW_COUNT).contains(&id_count)
+        && run.len() < 2 * MIN_MERGED_PART_COUNT
+        && estimate_final_bytes(count_stored_bytes) <= MAX_MERGED_BYTES
+        && estimate_final_bytes(get_decoded_bytes) <= compute_max_decoded_bytes(memory)
 }
 
 /// Returns the index of a segment that has lost an eighth of its rows, and whose live rows take at
@@ -133,11 +147,16 @@ pub(crate) fn merge_parts(
     memory: &MemoryBudget,
 ) -> Result<Option<MergedPart>> {
     let column_count = parts.iter().map(|stored| count_columns(&stored.part)).max().unwrap_or(0);
-    let mut row_ids = Vec::new();
+    // The ids of the live rows, and their indexes among the rows of all parts.
+    let (mut row_ids, mut live_rows, mut stored_count) = (Vec::new(), Vec::new(), 0);
     for StoredPart { part, .. } in parts {
         let mut deleted = part.deleted.iter().flat_map(|rows| rows.iter()).peekable();
         let rows = (0..).zip(part.list_row_ids(0..part.row_count()));
-        row_ids.extend(rows.filter(|(row, _)| deleted.next_if_eq(row).is_none()).map(|row| row.1));
+        for (row, row_id) in rows.filter(|(row, _)| deleted.next_if_eq(row).is_none()) {
+            live_rows.push(stored_count + row);
+            row_ids.push(row_id);
+        }
+        stored_count += part.row_count() as u32;
     }
     let (Some(&first_row_id), Some(&last_row_id)) = (row_ids.iter().min(), row_ids.iter().max())
     else {
@@ -147,12 +166,13 @@ pub(crate) fn merge_parts(
     // A smaller output may stay in memory.
     let order = match time_column.filter(|_| id_count >= FLUSH_ROW_COUNT) {
         Some(index) => merge_column(parts, index, usize::MAX, &mut memory.create_reservation())?
-            .and_then(|times| find_time_order(&times.columns[0])),
+            .and_then(|times| find_time_order(&times.columns[0].take(&live_rows))),
         None => find_key_order(&row_ids),
     };
     if let Some(order) = &order {
-        row_ids = order.iter().map(|&row| row_ids[row as usize]).collect();
+        (row_ids, live_rows) = (take_indexes(&row_ids, order), take_indexes(&live_rows, order));
     }
+    let keeps_rows = order.is_none() && live_rows.len() == stored_count as usize;
     let (mut columns, mut byte_count, mut encoder) = (Vec::new(), 0, None);
     for index in 0..column_count {
         let mut reservation = memory.create_reservation();
@@ -161,8 +181,8 @@ pub(crate) fn merge_parts(
         else {
             return Ok(None);
         };
-        if let Some(order) = &order {
-            rows = rows.take(order);
+        if !keeps_rows {
+            rows = rows.take(&live_rows);
         }
         if encoder.is_none() {
             byte_count += rows.count_referenced_bytes();
@@ -189,7 +209,7 @@ pub(crate) fn merge_parts(
     }))
 }
 
-/// Returns the live rows of the column `index`, or `None` above `max_decoded_bytes`.
+/// Returns all rows of the column `index`, or `None` above `max_decoded_bytes`.
 fn merge_column(
     parts: &[StoredPart],
     index: usize,
@@ -198,7 +218,7 @@ fn merge_column(
 ) -> Result<Option<Batch>> {
     let (mut batches, mut decoded_bytes) = (Vec::new(), 0);
     for StoredPart { part, .. } in parts {
-        let batch = part.read_live(&[index], 0..part.row_count())?;
+        let batch = part.read(&[index], 0..part.row_count())?;
         if let PartRows::Segment(segment) = &part.rows {
             segment.record_decoded_bytes(batch.estimate_bytes());
         }
