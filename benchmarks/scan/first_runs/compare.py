@@ -46,9 +46,15 @@ from engines import (
     time_duckdb,
     write_bundle_files,
 )
-from statements import AD_HOC_QUERIES, EVENT_QUERIES, list_reading_queries
+from statements import (
+    AD_HOC_QUERIES,
+    EVENT_QUERIES,
+    list_reading_queries,
+    list_second_reading_queries,
+)
 
 SECTIONS = ["readings", "ad_hoc", "aged", "clustered", "cores", "events", "rooflines"]
+STATEMENT_SETS = {"first": list_reading_queries, "second": list_second_reading_queries}
 SORT_KEYS = {
     "readings": "PARTITION BY toYYYYMM(read_at) ORDER BY (meter_id, read_at)",
     "events": "ORDER BY logged_at",
@@ -211,7 +217,7 @@ def measure_section(root: Path, section: str, arguments: argparse.Namespace) -> 
         root / f"peers-{peer_section}",
     )
     load_peers(peer_directory, peer_section, arguments)
-    reading_queries = list_reading_queries(arguments.day_count)
+    reading_queries = STATEMENT_SETS[arguments.statements](arguments.day_count)
     queries = {
         "events": EVENT_QUERIES,
         "ad_hoc": AD_HOC_QUERIES,
@@ -279,6 +285,12 @@ def main() -> None:
         type=int,
         default=63,
         help="a day has 960,000 readings; scales all tables",
+    )
+    parser.add_argument(
+        "--statements",
+        choices=STATEMENT_SETS,
+        default="first",
+        help="on readings; the second set was written after the tuning on the first",
     )
     parser.add_argument(
         "--only",

@@ -148,6 +148,71 @@ def list_reading_queries(day_count: int) -> list[Query]:
     ]
 
 
+def list_second_reading_queries(day_count: int) -> list[Query]:
+    """Return statements that were written after the tuning on those of `list_reading_queries`."""
+    three_meters = ", ".join(map(str, METER_IDS[[77, 4242, 9001]]))
+    joined = "readings JOIN meters USING (meter_id)"
+    most_days = filter_period(31, day_count * 24 - 50)
+    return [
+        Query(
+            "measured_by_feeder",
+            f"SELECT feeder, sum(kwh), count(*) FROM {joined} WHERE quality = 'measured' AND {most_days} GROUP BY 1",
+        ),
+        Query(
+            "estimated_share",
+            f"SELECT region, sum(CASE WHEN quality = 'estimated' THEN kwh ELSE 0 END), sum(kwh) FROM {joined} GROUP BY 1",
+        ),
+        Query(
+            "scaled_by_week",
+            f"SELECT date_trunc('week', read_at)::date, sum(kwh * ct_ratio) FROM {joined} GROUP BY 1",
+        ),
+        Query(
+            "consumption_by_register",
+            "SELECT count(*), max(used) FROM (SELECT max(register_kwh) - min(register_kwh) AS used FROM readings GROUP BY meter_id) totals",
+        ),
+        Query(
+            "estimates_by_hour",
+            "SELECT date_trunc('hour', read_at), count(*), avg(power_factor) FROM readings WHERE quality <> 'measured' GROUP BY 1",
+        ),
+        Query(
+            "overvoltage_meters",
+            "SELECT count(DISTINCT meter_id) FROM readings WHERE voltage > 247.05",
+        ),
+        Query(
+            "voltage_bands",
+            "SELECT floor(voltage / 5), count(*) FROM readings GROUP BY 1",
+        ),
+        Query(
+            "low_power_factor",
+            f"SELECT region, count(*), sum(kwh) FROM {joined} WHERE power_factor < 0.85 GROUP BY 1",
+        ),
+        Query(
+            "evening_load",
+            f"SELECT region, sum(kwh) FROM {joined} WHERE extract(hour FROM read_at) BETWEEN 17 AND 20 GROUP BY 1",
+        ),
+        Query(
+            "apparent_energy",
+            "SELECT meter_id, sum(voltage * power_factor) FROM readings GROUP BY 1",
+        ),
+        Query(
+            "peak_days",
+            "SELECT count(*) FROM (SELECT max(kwh) AS peak FROM readings GROUP BY meter_id, date_trunc('day', read_at)) days WHERE peak > 3",
+        ),
+        Query(
+            "largest_readings",
+            "SELECT meter_id, read_at, kwh FROM readings ORDER BY kwh DESC, meter_id, read_at LIMIT 20",
+        ),
+        Query(
+            "three_meter_registers",
+            f"SELECT meter_id, read_at, register_kwh FROM readings WHERE meter_id IN ({three_meters}) AND {filter_period(100, 500)}",
+        ),
+        Query(
+            "meter_profile",
+            f"SELECT extract(hour FROM read_at), avg(voltage) FROM readings WHERE meter_id = {METER_IDS[600]} GROUP BY 1",
+        ),
+    ]
+
+
 EVENT_QUERIES = [
     Query(
         "text_search", "SELECT count(*) FROM events WHERE message LIKE '%overcurrent%'"
