@@ -46,10 +46,9 @@ pub use segment::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentId};
 pub use sketch::DistinctSketch;
 pub use snapshot::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, SnapshotVersion, TableSnapshot};
 pub use summary::{
-    MAX_CATEGORY_COUNT, MAX_HISTOGRAM_VALUE_COUNT, MIN_GROUP_SIZE, MIN_ROWS_PER_DAILY_ENTRY,
-    MIN_ROWS_PER_ENTRY, MIN_ROWS_PER_KEY, MIN_ROWS_PER_PERIOD, MIN_ROWS_PER_SHORT_GROUP,
-    MIN_SUMMARIZED_ROW_COUNT, Period, ROWS_PER_GROUP_COST, Rollup, RollupLayout, Statistic,
-    StoredStatistic, Summary,
+    MAX_CATEGORY_COUNT, MAX_HISTOGRAM_VALUE_COUNT, MIN_ROWS_PER_DAILY_ENTRY, MIN_ROWS_PER_ENTRY,
+    MIN_ROWS_PER_KEY, MIN_ROWS_PER_PERIOD, MIN_ROWS_PER_SHORT_GROUP, MIN_SUMMARIZED_ROW_COUNT,
+    Period, ROWS_PER_GROUP_COST, Rollup, RollupLayout, Statistic, StoredStatistic, Summary,
 };
 pub use text_block::{ConcatenatedTexts, TextBlock};
 pub use time_order::{find_key_order, find_time_order};

@@ -60,7 +60,7 @@ impl Packing {
     fn get_narrow_fields(self) -> Option<(i64, u64, bool, BitLayout)> {
         match self {
             Self::Bits { base, step, width, is_delta } => {
-                Some((base, step, is_delta, BitLayout::from_width(width)))
+                Some((base, step, is_delta && width > 0, BitLayout::from_width(width)))
             }
             Self::PatchedBits { base, step, width, is_delta, exception_count, exception_bytes } => {
                 Some((base, step, is_delta, BitLayout { width, exception_count, exception_bytes }))
@@ -310,16 +310,17 @@ pub(crate) fn unpack_selected_integers(
     rows: &[u32],
 ) -> Result<Vec<i64>> {
     /// Decoding one offset takes as long as decoding this many together.
-    const SINGLE_OFFSET_COST: usize = 16;
-    let select_rows = |get_value: &dyn Fn(usize) -> i64| {
-        Ok(rows.iter().map(|&row| get_value(row as usize)).collect())
-    };
+    const SINGLE_OFFSET_COST: usize = 32;
     match (packing, NarrowBlock::new(packing, bytes, row_count)?) {
+        (Packing::Bits { base, width: 0, .. }, _) => Ok(vec![base; rows.len()]),
         (_, Some(block @ NarrowBlock { base, step, .. })) => {
             let restore =
                 move |offset: u32| base.wrapping_add_unsigned(step.wrapping_mul(offset.into()));
             if !block.is_delta && SINGLE_OFFSET_COST * rows.len() <= row_count {
-                return select_rows(&|row| restore(block.bits.get_offset(row)));
+                return Ok(rows
+                    .iter()
+                    .map(|&row| restore(block.bits.get_offset(row as usize)))
+                    .collect());
             }
             let mut offsets = [0; BLOCK_ROW_COUNT];
             block.unpack_offsets(&mut offsets[..row_count.next_multiple_of(GROUP_LENGTH)]);
@@ -337,9 +338,10 @@ pub(crate) fn unpack_selected_integers(
             }
             Ok(values)
         }
-        (Packing::Plain, _) if bytes.len() == 8 * row_count => {
-            select_rows(&|row| i64::from_le_bytes(bytes.as_chunks().0[row]))
-        }
+        (Packing::Plain, _) if bytes.len() == 8 * row_count => Ok(rows
+            .iter()
+            .map(|&row| i64::from_le_bytes(bytes.as_chunks().0[row as usize]))
+            .collect()),
         (Packing::Runs, _) if iterate_runs(bytes).map(|run| run.1).sum::<usize>() == row_count => {
             let (mut runs, mut value, mut end) = (iterate_runs(bytes), 0, 0);
             let find_value = |&row: &u32| {

@@ -41,7 +41,12 @@ impl PartScan<'_> {
         let nulls = Arc::new(Column::nulls(rows.len()));
         let mut columns = vec![nulls; segment.column_count()];
         for (index, column) in columns.iter_mut().enumerate() {
-            if ids.iter().any(|id| id.0 as usize == index) {
+            if index == key.0 as usize
+                && values.len() == 1
+                && segment.get_zone(index).is_some_and(|zone| zone.null_count == 0)
+            {
+                *column = Arc::new(values.take(&vec![0; rows.len()]));
+            } else if ids.iter().any(|id| id.0 as usize == index) {
                 *column = Arc::new(segment.take_column(index, &rows)?);
             }
         }

@@ -248,4 +248,7 @@ fn only_an_aggregate_that_summaries_answer_is_predicted_to_be_fast() {
     let summarized_seconds = predict_seconds("avg(watts)", "meter % 2 = 0");
     assert!(3.0 * summarized_seconds < predict_seconds("avg(watts + 1)", "meter % 2 = 0"));
     assert!(3.0 * summarized_seconds < predict_seconds("avg(watts)", "watts % 2 = 0"));
+    assert!(3.0 * summarized_seconds < predict_seconds("avg(watts)", "extract(hour FROM at) < 6"));
+    let conditional_sum = "sum(CASE WHEN meter > 7 THEN watts ELSE 0 END)";
+    assert!(predict_seconds(conditional_sum, "meter % 2 = 0") < 2.0 * summarized_seconds);
 }

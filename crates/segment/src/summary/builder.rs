@@ -10,7 +10,7 @@ use super::choice::{ChosenRollup, Keys};
 use super::grouping::Times;
 use super::statistics::{Measure, StatisticColumns};
 use super::{EncodedRollup, RollupLayout, Statistic, StoredStatistic, Summary};
-use crate::{Segment, SegmentEncoder};
+use crate::{Part, PartRows, Segment, SegmentEncoder};
 
 /// The rollups take at most the size of the segment divided by this, or a byte for each row.
 const SEGMENT_BYTES_PER_SUMMARY_BYTE: usize = 6;
@@ -20,6 +20,7 @@ struct RollupEncoder {
     layout: RollupLayout,
     groups: SegmentEncoder,
     remainder: Option<Bytes>,
+    remainder_rows: Vec<u32>,
     group_count: usize,
 }
 
@@ -43,7 +44,7 @@ impl Summary {
         let is_date = schema.columns[time_column].data_type == DataType::Date;
         let units_per_day = if is_date { 1 } else { 24 * MICROSECONDS_PER_HOUR };
         let times = Times { values, nulls: time_values.nulls.as_deref(), units_per_day };
-        let keys = Keys::new(segment, schema, read_column)?;
+        let keys = Keys::new(segment, schema, &check_progress)?;
         let rollups = keys.choose_rollups(&times, &check_progress)?;
         let mut statistics = Vec::from_iter(rollups.iter().map(|_| Vec::new()));
         for (index, column) in schema.columns.iter().enumerate().take(segment.column_count()) {
@@ -60,8 +61,9 @@ impl Summary {
             {
                 continue;
             }
-            let values = read_column(index)?;
-            let measure = Measure::new(index, &values, column.data_type.is_number());
+            let other_values = (index != time_column).then(|| read_column(index)).transpose()?;
+            let values = other_values.as_ref().unwrap_or(&time_values);
+            let measure = Measure::new(index, values, column.data_type.is_number());
             for (rollup, statistics) in rollups.iter().zip(&mut statistics) {
                 if needs_measure(rollup) {
                     check_progress()?;
@@ -77,15 +79,19 @@ impl Summary {
             let least_times =
                 statistics.extract_if(.., |entry| entry.0 == Statistic::Min(time_column));
             let least_times = least_times.collect();
-            if let Some(encoder) =
-                RollupEncoder::new(segment, rollup, least_times, &mut budget_bytes)?
-            {
+            if let Some(encoder) = RollupEncoder::new(
+                segment,
+                rollup,
+                least_times,
+                encoders.last(),
+                &mut budget_bytes,
+            )? {
                 candidates.extend(statistics.into_iter().map(|columns| (encoders.len(), columns)));
                 encoders.push(encoder);
             }
         }
-        candidates.sort_by_key(|(index, (statistic, _))| {
-            encoders[*index].group_count * get_omission_weight(*statistic)
+        candidates.sort_by_key(|(index, columns)| {
+            encoders[*index].group_count * get_omission_weight(columns)
         });
         for (index, columns) in candidates {
             check_progress()?;
@@ -97,11 +103,13 @@ impl Summary {
 }
 
 /// The statistics with the greatest product of this and their number of groups are omitted first.
-fn get_omission_weight(statistic: Statistic) -> usize {
+fn get_omission_weight((statistic, columns): &StatisticColumns) -> usize {
     match statistic {
+        // A sum of floats takes about three times the space.
+        Statistic::Sum(_) if columns[0].1.is_some() => 3,
         Statistic::RowCount | Statistic::ValueCount(_) | Statistic::Sum(_) => 1,
-        Statistic::Min(_) | Statistic::Max(_) => 3,
-        Statistic::SquareSum(_) => 4,
+        Statistic::Max(_) => 3,
+        Statistic::Min(_) | Statistic::SquareSum(_) => 4,
     }
 }
 
@@ -111,23 +119,36 @@ impl RollupEncoder {
         segment: &Segment,
         rollup: ChosenRollup<'_>,
         least_times: Vec<StatisticColumns>,
+        previous: Option<&Self>,
         budget_bytes: &mut usize,
     ) -> Result<Option<Self>> {
         let ChosenRollup { keys, grouping, .. } = rollup;
-        let remainder = match grouping.remainder_rows.is_empty() {
-            true => None,
-            false => Some(encode_remainder(segment, &grouping.remainder_rows)?),
+        let shared = previous.filter(|previous| previous.remainder_rows == grouping.remainder_rows);
+        let remainder = match shared {
+            Some(previous) => previous.remainder.clone(),
+            None if grouping.remainder_rows.is_empty() => None,
+            None => Some(encode_remainder(segment, &grouping.remainder_rows)?),
         };
         let (group_count, statistics) = (grouping.sample_rows.len(), Vec::new());
         let key_columns = keys.iter().map(|key| key.column_index).collect();
         let layout = RollupLayout { key_columns, periods: grouping.periods, statistics };
         let mut groups = SegmentEncoder::new(group_count);
-        keys.iter().for_each(|key| groups.add_column(&key.values.take(&grouping.sample_rows)));
-        let byte_count = groups.estimate_bytes() + remainder.as_ref().map_or(0, Bytes::len);
+        let part =
+            Part { first_row_id: 0, rows: PartRows::Segment(segment.clone()), deleted: None };
+        let key_values = part.take_rows(&layout.key_columns, &grouping.sample_rows)?;
+        key_values.columns.iter().for_each(|column| groups.add_column(column));
+        let byte_count = groups.estimate_bytes()
+            + remainder.as_ref().filter(|_| shared.is_none()).map_or(0, Bytes::len);
         let Some(mut remaining_bytes) = budget_bytes.checked_sub(byte_count) else {
             return Ok(None);
         };
-        let mut encoder = Self { layout, groups, remainder, group_count };
+        let mut encoder = Self {
+            layout,
+            groups,
+            remainder,
+            remainder_rows: grouping.remainder_rows,
+            group_count,
+        };
         let counts = vec![(ColumnData::Integer(grouping.row_counts).into(), None)];
         let mut statistics = [(Statistic::RowCount, counts)].into_iter().chain(least_times);
         Ok(statistics.all(|columns| encoder.add_statistic(columns, &mut remaining_bytes)).then(

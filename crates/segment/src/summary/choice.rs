@@ -3,12 +3,12 @@
 use cutwise_types::calendar::{
     MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MICROSECONDS_PER_SECOND,
 };
-use cutwise_types::{Column, DataType, Result, TableSchema};
+use cutwise_types::{DataType, Result, TableSchema};
 
-use super::grouping::{Grouping, KeyCodes, Times, Width};
+use super::grouping::{Grouping, KeyCodes, Remainder, Times, Width};
 use super::{
-    MAX_CATEGORY_COUNT, MAX_HISTOGRAM_VALUE_COUNT, MIN_GROUP_SIZE, MIN_ROWS_PER_DAILY_ENTRY,
-    MIN_ROWS_PER_KEY, MIN_ROWS_PER_SHORT_GROUP,
+    MAX_CATEGORY_COUNT, MAX_HISTOGRAM_VALUE_COUNT, MIN_ROWS_PER_DAILY_ENTRY, MIN_ROWS_PER_KEY,
+    MIN_ROWS_PER_SHORT_GROUP,
 };
 use crate::Segment;
 
@@ -44,8 +44,12 @@ impl Keys {
     pub fn new(
         segment: &Segment,
         schema: &TableSchema,
-        read_column: impl Fn(usize) -> Result<Column>,
+        check_progress: impl Fn() -> Result<()>,
     ) -> Result<Self> {
+        let read_key = |index, max_count| {
+            check_progress()?;
+            KeyCodes::new(segment, index, max_count)
+        };
         let max_count = segment.row_count() / MIN_ROWS_PER_KEY;
         let estimate_count =
             |index| segment.get_sketch(index).map_or(0, |sketch| sketch.estimate_count() as usize);
@@ -63,7 +67,7 @@ impl Keys {
                 let code_counts = keys.categories.iter().map(|key| key.code_count);
                 let max_count = MAX_CATEGORY_COUNT / code_counts.product::<usize>();
                 let key = match estimate_count(index) <= max_count {
-                    true => KeyCodes::new(index, read_column(index)?, max_count),
+                    true => read_key(index, max_count)?,
                     false => None,
                 };
                 other_columns.extend(key.is_none().then_some(index));
@@ -72,7 +76,7 @@ impl Keys {
                 && estimate_count(index) <= MAX_HISTOGRAM_VALUE_COUNT
                 && keys.histogram_keys.len() < MAX_HISTOGRAM_COUNT
             {
-                keys.histogram_keys.extend(KeyCodes::new(index, read_column(index)?, max_count));
+                keys.histogram_keys.extend(read_key(index, max_count)?);
             }
         }
         let is_declared = |index: &usize| {
@@ -82,7 +86,7 @@ impl Keys {
         // Identifiers usually precede measures.
         other_columns.sort_by_key(|index| (!is_declared(index), *index));
         for index in other_columns.into_iter().take(MAX_LARGE_KEY_COUNT) {
-            keys.large_keys.extend(KeyCodes::new(index, read_column(index)?, max_count));
+            keys.large_keys.extend(read_key(index, max_count)?);
         }
         Ok(keys)
     }
@@ -106,11 +110,17 @@ impl Keys {
         }
         for key in self.large_keys.iter().skip(1) {
             check_progress()?;
-            rollups.extend(group_rows(times, &day_or_longer, vec![key], 1, 0));
+            rollups.extend(group_rows(times, &day_or_longer, vec![key], Remainder::None, 0));
         }
         for key in &self.histogram_keys {
             check_progress()?;
-            let rollup = group_rows(times, &day_or_longer, vec![key], 1, MIN_ROWS_PER_SHORT_GROUP);
+            let rollup = group_rows(
+                times,
+                &day_or_longer,
+                vec![key],
+                Remainder::None,
+                MIN_ROWS_PER_SHORT_GROUP,
+            );
             rollups.extend(rollup.map(|rollup| ChosenRollup { is_histogram: true, ..rollup }));
         }
         Ok(rollups)
@@ -125,8 +135,14 @@ impl Keys {
         let short_widths = SHORT_WIDTHS.into_iter().filter(|&width| width < times.units_per_day);
         let short_widths = Vec::from_iter(short_widths.map(Width::Fixed));
         let group_by = |keys: Vec<_>| {
-            group_rows(times, &short_widths, keys.clone(), 1, MIN_ROWS_PER_SHORT_GROUP)
-                .or_else(|| group_rows(times, long_widths, keys, 1, 0))
+            group_rows(
+                times,
+                &short_widths,
+                keys.clone(),
+                Remainder::None,
+                MIN_ROWS_PER_SHORT_GROUP,
+            )
+            .or_else(|| group_rows(times, long_widths, keys, Remainder::None, 0))
         };
         let count_periods = |rollup: &ChosenRollup<'_>| rollup.grouping.periods.len();
         let by_categories = match self.categories.is_empty() {
@@ -145,26 +161,43 @@ impl Keys {
         times: &Times<'_>,
         key: &'a KeyCodes,
     ) -> Vec<ChosenRollup<'a>> {
-        let group_with_categories = |widths: &[Width], count: usize, min_rows_per_entry| {
-            let keys = [key].into_iter().chain(&self.categories[..count]).collect();
-            match count {
-                0 => group_rows(times, widths, keys, 1, 0),
-                _ => group_rows(times, widths, keys, MIN_GROUP_SIZE, min_rows_per_entry),
+        let list_keys =
+            |count: usize| Vec::from_iter([key].into_iter().chain(&self.categories[..count]));
+        let (day, category_count) = ([Width::Fixed(times.units_per_day)], self.categories.len());
+        let group_with_categories = |widths: &[Width], count: usize, min_rows_per_entry| match count
+        {
+            0 => group_rows(times, widths, vec![key], Remainder::None, 0),
+            _ => group_rows(
+                times,
+                widths,
+                list_keys(count),
+                Remainder::SmallGroups,
+                min_rows_per_entry,
+            ),
+        };
+        let daily = [category_count, 0]
+            .into_iter()
+            .find_map(|count| group_with_categories(&day, count, MIN_ROWS_PER_DAILY_ENTRY));
+        let monthly = match daily.as_ref().filter(|daily| daily.keys.len() > category_count) {
+            // It only spares reading the daily groups, so it must have far fewer.
+            Some(ChosenRollup { keys, grouping, .. }) => {
+                LONG_WIDTHS.into_iter().find_map(|width| {
+                    group_rows(
+                        times,
+                        &[width],
+                        keys.clone(),
+                        Remainder::Shared(&grouping.remainder_rows),
+                        0,
+                    )
+                    .filter(|rollup| {
+                        4 * rollup.grouping.sample_rows.len() < grouping.sample_rows.len()
+                    })
+                })
             }
+            None => (0..=category_count)
+                .rev()
+                .find_map(|count| group_with_categories(&LONG_WIDTHS, count, 0)),
         };
-        let find_rollup = |widths: &[Width], counts: &mut dyn Iterator<Item = usize>, ratio| {
-            counts.filter_map(|count| group_with_categories(widths, count, ratio)).next()
-        };
-        let (day, category_count) = (Width::Fixed(times.units_per_day), self.categories.len());
-        let daily =
-            find_rollup(&[day], &mut [category_count, 0].into_iter(), MIN_ROWS_PER_DAILY_ENTRY);
-        let monthly = find_rollup(&LONG_WIDTHS, &mut (0..=category_count).rev(), 0);
-        let monthly = monthly.filter(|monthly| {
-            daily.as_ref().is_none_or(|daily| {
-                daily.keys.len() < monthly.keys.len()
-                    || 3 * monthly.grouping.sample_rows.len() < daily.grouping.sample_rows.len()
-            })
-        });
         monthly.into_iter().chain(daily).collect()
     }
 }
@@ -174,11 +207,11 @@ fn group_rows<'a>(
     times: &Times<'_>,
     widths: &[Width],
     keys: Vec<&'a KeyCodes>,
-    min_group_size: u32,
+    remainder: Remainder<'_>,
     min_rows_per_entry: usize,
 ) -> Option<ChosenRollup<'a>> {
     let grouping = widths.iter().find_map(|&width| {
-        Grouping::new(times, width, &keys, min_group_size)
+        Grouping::new(times, width, &keys, remainder)
             .filter(|grouping| grouping.count_entries() * min_rows_per_entry <= times.values.len())
     })?;
     Some(ChosenRollup { keys, grouping, is_histogram: false })

@@ -2,12 +2,15 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use cutwise_encoding::{IntegerMapping, rank_integers, sort_dictionary};
+use cutwise_encoding::rank_integers;
 use cutwise_types::calendar::CivilDate;
-use cutwise_types::simd::{extend_with_pairs, find_min_max};
-use cutwise_types::{Column, ColumnData};
+use cutwise_types::simd::{extend_with_pairs, find_min_max, map_slice};
+use cutwise_types::{Result, find_set_indexes};
 
-use super::{MIN_ROWS_PER_ENTRY, MIN_ROWS_PER_PERIOD, Period};
+use super::{MIN_GROUP_SIZE, MIN_ROWS_PER_ENTRY, MIN_ROWS_PER_PERIOD, Period};
+use crate::Segment;
+use crate::column_reader::{create_format_error, read_packed_block};
+use crate::packing::unpack_integers;
 
 /// Grouping counts the rows of every combination of codes in every period. It is not tried with more
 /// combinations than this for each row.
@@ -17,32 +20,31 @@ const MAX_CODES_PER_ROW: usize = 4;
 pub(super) struct KeyCodes {
     pub column_index: usize,
     pub code_count: usize,
-    pub values: Column,
     codes: Vec<u32>,
 }
 
 impl KeyCodes {
-    /// Returns `None` unless `values` are texts or have a fixed width, with at most `max_count` codes.
-    /// Floats that are equal but distinguishable have different codes.
-    pub fn new(column_index: usize, values: Column, max_count: usize) -> Option<Self> {
-        let (mut code_count, codes) = match &values.data {
-            ColumnData::Text { dictionary, codes } => {
-                let (texts, codes) = sort_dictionary(dictionary, codes, values.nulls.as_deref());
-                (texts.len(), codes)
-            }
-            _ => {
-                let (entries, codes) =
-                    rank_integers(&IntegerMapping::map_column(&values)?.1, max_count)?;
-                (entries.len(), codes)
-            }
-        };
-        let mut codes = Vec::from_iter(codes.into_iter().map(|code| code as u32));
-        if let Some(nulls) = &values.nulls {
-            let null_codes = codes.iter_mut().zip(nulls).filter(|(_, is_null)| **is_null);
-            null_codes.for_each(|(code, _)| *code = code_count as u32);
-            code_count += 1;
+    /// Returns `None` if the packed column has over `max_count` codes. Floats that are equal but
+    /// distinguishable have different codes.
+    pub fn new(segment: &Segment, column_index: usize, max_count: usize) -> Result<Option<Self>> {
+        let layout = segment.get_layout(column_index).ok_or_else(create_format_error)?;
+        let (mut integers, mut null_rows) = (Vec::with_capacity(segment.row_count()), Vec::new());
+        for block_index in 0..segment.block_count() {
+            let block = read_packed_block(segment, layout, block_index)?;
+            let rows = find_set_indexes(block.nulls.as_deref().unwrap_or_default());
+            null_rows.extend(rows.into_iter().map(|row| integers.len() + row as usize));
+            integers.extend(unpack_integers(
+                block.packing,
+                &block.bytes,
+                block.row_count,
+                |value| value,
+            )?);
         }
-        (code_count <= max_count).then_some(Self { column_index, code_count, values, codes })
+        let Some((entries, ranks)) = rank_integers(&integers, max_count) else { return Ok(None) };
+        let (value_count, mut codes) = (entries.len(), map_slice(&ranks, |rank| rank as u32));
+        null_rows.iter().for_each(|&row| codes[row] = value_count as u32);
+        let code_count = value_count + usize::from(!null_rows.is_empty());
+        Ok((code_count <= max_count).then_some(Self { column_index, code_count, codes }))
     }
 }
 
@@ -105,6 +107,16 @@ impl Times<'_> {
     }
 }
 
+/// Which rows of a rollup's periods are in no group.
+#[derive(Clone, Copy)]
+pub(super) enum Remainder<'a> {
+    None,
+    /// The rows of the groups that are smaller than [`MIN_GROUP_SIZE`].
+    SmallGroups,
+    /// The ascending rows of another rollup's remainder, which is then stored once.
+    Shared(&'a [u32]),
+}
+
 #[derive(Default)]
 pub(super) struct Grouping {
     pub periods: Vec<Period>,
@@ -113,19 +125,18 @@ pub(super) struct Grouping {
     /// One row of each group.
     pub sample_rows: Vec<u32>,
     pub row_counts: Vec<i64>,
-    /// The ascending rows of the periods that are in no group.
+    /// Ascending. It has all rows of the periods that are in no group.
     pub remainder_rows: Vec<u32>,
 }
 
 impl Grouping {
-    /// The groups of a period are in the order of `keys`. The rows of a group with under
-    /// `min_group_size` rows go to the remainder. Returns `None` unless the periods that have enough
-    /// rows for each entry cover most rows.
+    /// The groups of a period are in the order of `keys`. Returns `None` unless the periods that have
+    /// enough rows for each entry cover most rows.
     pub fn new(
         times: &Times<'_>,
         width: Width,
         keys: &[&KeyCodes],
-        min_group_size: u32,
+        remainder: Remainder<'_>,
     ) -> Option<Self> {
         let (row_count, code_count) =
             (times.values.len(), keys.iter().map(|key| key.code_count).product::<usize>());
@@ -143,8 +154,12 @@ impl Grouping {
             let append_code = move |earlier: u32, code: u32| earlier * factor + code;
             extend_with_pairs(&mut grouping.row_groups, &earlier, &key.codes, append_code);
         }
+        if let Remainder::Shared(rows) = remainder {
+            rows.iter().for_each(|&row| grouping.row_groups[row as usize] = code_count as u32);
+            grouping.remainder_rows = rows.to_vec();
+        }
         for run in runs {
-            grouping.add_period(times, run, code_count, min_group_size);
+            grouping.add_period(times, run, code_count, remainder);
         }
         let covered_count: usize = grouping.periods.iter().map(|period| period.rows.len()).sum();
         (4 * covered_count >= 3 * row_count).then_some(grouping)
@@ -161,27 +176,28 @@ impl Grouping {
         times: &Times<'_>,
         run: Range<usize>,
         code_count: usize,
-        min_group_size: u32,
+        remainder: Remainder<'_>,
     ) {
         let rows = run.start as u32..run.end as u32;
-        // The row count and the last row of each code.
-        let mut totals = vec![(0, 0); code_count];
-        match &mut totals[..] {
-            [total] => *total = (rows.len() as u32, rows.start),
-            totals => {
-                for (&code, row) in self.row_groups[run.clone()].iter().zip(rows.clone()) {
-                    totals[code as usize] = (totals[code as usize].0 + 1, row);
-                }
+        // The row count and the last row of each code. The rows of a shared remainder have a further one.
+        let mut totals = vec![(0, 0); code_count + 1];
+        if code_count == 1 && !matches!(remainder, Remainder::Shared(_)) {
+            totals[0] = (rows.len() as u32, rows.start);
+        } else {
+            for (&code, row) in self.row_groups[run.clone()].iter().zip(rows.clone()) {
+                totals[code as usize] = (totals[code as usize].0 + 1, row);
             }
         }
+        let shared_count = std::mem::take(&mut totals[code_count]).0;
+        let min_group_size =
+            if let Remainder::SmallGroups = remainder { MIN_GROUP_SIZE } else { 1 };
         let count_entries =
             |&(count, _): &(u32, u32)| if count < min_group_size { count } else { 1 };
-        let entry_count: u32 = totals.iter().map(count_entries).sum();
+        let entry_count = shared_count + totals.iter().map(count_entries).sum::<u32>();
         if code_count > 1 && entry_count as usize * MIN_ROWS_PER_ENTRY > run.len() {
             return;
         }
-        let (first_group, first_remainder_row) =
-            (self.sample_rows.len() as u32, self.remainder_rows.len() as u32);
+        let first_group = self.sample_rows.len() as u32;
         let add_group = |(row_count, row): (u32, u32)| {
             if row_count < min_group_size {
                 return u32::MAX;
@@ -193,14 +209,16 @@ impl Grouping {
         let code_groups = Vec::from_iter(totals.into_iter().map(add_group));
         for (code, row) in self.row_groups[run.clone()].iter_mut().zip(rows.clone()) {
             *code = code_groups[*code as usize];
-            if *code == u32::MAX {
+            if *code == u32::MAX && min_group_size > 1 {
                 self.remainder_rows.push(row);
             }
         }
+        let find_index = |end| self.remainder_rows.partition_point(|&row| row < end) as u32;
         self.periods.push(Period {
+            remainder_rows: find_index(rows.start)..find_index(rows.end),
             rows,
             groups: first_group..self.sample_rows.len() as u32,
-            remainder_rows: first_remainder_row..self.remainder_rows.len() as u32,
+
             times: times.find_range(run),
         });
     }

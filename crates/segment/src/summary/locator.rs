@@ -122,8 +122,8 @@ impl Segment {
         Some(self.get_summary()?.locator.as_ref()?.column)
     }
 
-    /// Returns, in ascending order, a superset of the rows in which the located column has one of
-    /// `values`. Returns `None` if a scan is faster, or if there is no intact index.
+    /// Returns, in ascending order, the rows in which the located column has one of `values`, and some
+    /// in which it is NULL. Returns `None` if a scan is faster, or if there is no intact index.
     pub fn locate_rows(&self, values: &Column) -> Result<Option<Vec<u32>>> {
         let Some(summary) = self.get_summary() else { return Ok(None) };
         let Some(locator) = &summary.locator else { return Ok(None) };

@@ -35,7 +35,7 @@ pub const MIN_ROWS_PER_DAILY_ENTRY: usize = 12;
 pub const MIN_ROWS_PER_SHORT_GROUP: usize = 128;
 /// In a rollup of the main key with categories, the rows of a smaller group take less space than its
 /// statistics, and go to the remainder.
-pub const MIN_GROUP_SIZE: u32 = 5;
+const MIN_GROUP_SIZE: u32 = 5;
 /// A column with fewer rows for each value is no key.
 pub const MIN_ROWS_PER_KEY: usize = 24;
 /// The *categories* are the columns with the fewest values, up to this many combinations.
@@ -178,9 +178,16 @@ impl Summary {
             rollup.layout.periods.last().map(|period| period.groups.end + period.remainder_rows.end)
         });
         let mut output = HEADER.to_vec();
+        let mut ranges: Vec<(Bytes, Range<usize>)> = Vec::new();
+        // Two rollups may share a remainder.
         let mut append_bytes = |bytes: Bytes| {
+            if let Some((_, range)) = ranges.iter().find(|entry| entry.0 == bytes) {
+                return range.clone();
+            }
+            let range = output.len()..output.len() + bytes.len();
             output.extend_from_slice(&bytes);
-            output.len() - bytes.len()..output.len()
+            ranges.push((bytes, range.clone()));
+            range
         };
         let append_rollup = |EncodedRollup { layout, groups, remainder }| {
             (layout, append_bytes(groups), remainder.map(&mut append_bytes))
