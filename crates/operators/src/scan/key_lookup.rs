@@ -50,8 +50,10 @@ impl<'a> KeyLookup<'a> {
 
     /// Returns the column by which the segment may locate the selected rows, and its values.
     pub fn find_located_values(&self) -> Option<(ColumnId, &Column)> {
-        let column = self.segment.get_located_column().filter(|_| !self.values.is_empty())?;
-        Some((ColumnId(column as u32), self.values.get(&column)?))
+        let mut sets = self.values.iter();
+        let (&column, values) =
+            sets.find(|(column, values)| self.segment.can_locate(**column, values.len()))?;
+        Some((ColumnId(column as u32), values))
     }
 
     /// Returns, in ascending order, a superset of the blocks that have a selected row.

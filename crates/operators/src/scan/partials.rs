@@ -23,6 +23,7 @@ use cutwise_types::{DataType, Error, Result};
 use super::cache::{Partial, PartialDefinition, PartialKey};
 use super::coded::{CodedAggregator, CodedPlan, aggregate_codes};
 use super::grouped_scan::GroupedScan;
+use super::key_lookup::KeyLookup;
 use super::part_scanner::{PartScan, get_segment};
 use super::pruning::find_monotone_source;
 use super::summaries::aggregate_summaries;
@@ -214,6 +215,9 @@ fn find_partial(
     let Some(segment) = get_large_segment(part) else { return Ok(None) };
     let Some(plan) = scan
         .simplify_conjuncts(&|id| segment.get_zone(id.0 as usize))
+        .filter(|conjuncts| {
+            KeyLookup::new(segment, conjuncts, scan.filters).find_located_values().is_none()
+        })
         .and_then(|conjuncts| PartialPlan::new(&conjuncts, aggregation, segment))
     else {
         return Ok(None);

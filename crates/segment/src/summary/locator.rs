@@ -17,7 +17,7 @@ use crate::file_slice::FileSlice;
 use crate::packing::{NarrowBlock, unpack_integers};
 use crate::sparse_reader::{SparseReader, encode_chunk_checksums};
 use crate::time_order::get_integer_range;
-use crate::{BLOCK_ROW_COUNT, Segment, SegmentEncoder};
+use crate::{BLOCK_ROW_COUNT, Segment, SegmentEncoder, Summary};
 
 /// Locating a row takes as long as scanning the keys of this many rows.
 const ROWS_PER_LOCATED_ROW: usize = 2048;
@@ -117,9 +117,15 @@ fn list_postings(codes: &[u32], max_code: usize) -> Option<Vec<i64>> {
 }
 
 impl Segment {
-    /// Returns the column for which [`Self::locate_rows`] has an index.
-    pub fn get_located_column(&self) -> Option<usize> {
-        Some(self.get_summary()?.locator.as_ref()?.column)
+    /// Whether [`Self::locate_rows`] has an index on `column`, and `value_count` values are few enough for it.
+    pub fn can_locate(&self, column: usize, value_count: usize) -> bool {
+        let has_locator = |summary: Arc<Summary>| {
+            summary.locator.as_ref().is_some_and(|locator| locator.column == column)
+        };
+        self.get_summary().is_some_and(has_locator)
+            && self.get_sketch(column).is_some_and(|sketch| {
+                (value_count * ROWS_PER_LOCATED_ROW) as u64 <= sketch.estimate_count()
+            })
     }
 
     /// Returns, in ascending order, the rows in which the located column has one of `values`, and some
@@ -128,9 +134,7 @@ impl Segment {
         let Some(summary) = self.get_summary() else { return Ok(None) };
         let Some(locator) = &summary.locator else { return Ok(None) };
         let Some(layout) = self.get_layout(locator.column) else { return Ok(None) };
-        if (values.len() * ROWS_PER_LOCATED_ROW) as u64 > layout.sketch.estimate_count() {
-            return Ok(None);
-        }
+
         let keys = self.open_column(locator.column)?.ok_or_else(create_format_error)?;
         let mut targets = Vec::new();
         for value in values.iter().filter(|value| !value.is_null()) {
