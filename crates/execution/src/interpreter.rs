@@ -261,7 +261,7 @@ impl<'a> Interpreter<'a> {
         let is_short = pipeline.is_short();
         let backlog_entry = if is_short { None } else { self.admit_pipeline(&pipeline)? };
         let create_listener = backlog_entry.as_ref().map(BacklogEntry::prepare_listener);
-        let task = PipelineTask { id, pipeline: pipeline.clone(), overflow };
+        let task = PipelineTask { id, pipeline: pipeline.clone(), overflow, cache_mode: mode };
         let compute_output = move |context: &LocalContext| {
             let entry = OutputEntry::open(&cache, mode, &pipeline, context);
             if let Some(entry) = &entry
@@ -274,9 +274,7 @@ impl<'a> Interpreter<'a> {
             let (output, cpu_time) =
                 measure_cpu_time(|| pipeline.compute_output(overflow, max_held_bytes, context));
             let output = output?;
-            if let (Some(entry), None, None, None) =
-                (entry, &output.deferred, &output.discarded, &output.spilled)
-            {
+            if let Some(entry) = entry.filter(|_| output.is_held()) {
                 entry.store_output(&output.rows.batch, cpu_time)?;
             }
             Ok((output, Some(cpu_time)))

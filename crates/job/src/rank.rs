@@ -127,6 +127,23 @@ impl Rank {
         self.retained.as_ref()?.take_suspended_work(is_match)
     }
 
+    /// Keeps the small `result` of a long computation on the fragment's other copies, so that the
+    /// loss of this host does not repeat that. `name` must cover all its inputs but the snapshot.
+    pub fn replicate_result(&self, name: Digest, result: Bytes) {
+        if let Some(retained) = &self.retained {
+            retained.replicate_result(&self.node, name, result);
+        }
+    }
+
+    pub fn has_replicated_results(&self) -> bool {
+        self.retained.as_ref().is_some_and(|retained| retained.has_results())
+    }
+
+    /// Returns what an earlier host of this rank has passed to [`Self::replicate_result`].
+    pub fn find_replicated_result(&self, name: &Digest) -> Option<Bytes> {
+        self.retained.as_ref()?.find_result(name)
+    }
+
     /// Returns a payload that this node has lately sent or received in any job.
     pub fn find_cached_payload(&self, digest: &Digest) -> Option<Bytes> {
         self.node.messages.find_payload(digest)
@@ -330,7 +347,7 @@ impl RankTask {
         };
         let children = tree.list_children(*rank).into_iter();
         let children = children.map(|child| (child, header.get_host(child))).collect();
-        retained.begin_generation(node, (*job, *rank), generation.number, children).await.map(Some)
+        retained.begin_generation(node, *job, generation.number, children).await.map(Some)
     }
 
     fn forward_header(

@@ -21,6 +21,8 @@ pub(crate) enum JobRequest {
     ProbeRanks(Vec<(JobId, NodeId)>),
     /// Makes the receiver pin its copy of the fragment of `rank` at `position`. The reply is `()`.
     RetainVersion { snapshot: JobId, rank: NodeId, position: Position, tables: Vec<TableId> },
+    /// The reply is `()`.
+    RetainResults { snapshot: JobId, rank: NodeId, results: Vec<(Digest, Bytes)> },
     /// The reply is that of `RetainedRanks::count_competing_rows`.
     ProbeRetainedPin { snapshot: JobId, rank: NodeId },
     /// The reply is `Option<Bytes>`.
@@ -33,6 +35,7 @@ impl Request for JobRequest {
     fn get_class(&self) -> Class {
         match self {
             Self::FetchDictionary(_) => Class::Write,
+            Self::RetainResults { .. } => Class::Background,
             _ => Class::Control,
         }
     }
@@ -50,6 +53,10 @@ pub(crate) async fn handle_request(node: Arc<JobNode>, request: JobRequest) -> B
         JobRequest::ProbeRanks(ranks) => encode_message(&node.registry.get_rank_states(&ranks)),
         JobRequest::RetainVersion { snapshot, rank, position, tables } => {
             retain_version(&node, (snapshot, rank), position, &tables).await;
+            Bytes::new()
+        }
+        JobRequest::RetainResults { snapshot, rank, results } => {
+            node.retained_ranks.open_rank(snapshot, rank).add_results(results);
             Bytes::new()
         }
         JobRequest::ProbeRetainedPin { snapshot, rank } => {

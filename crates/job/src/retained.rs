@@ -2,7 +2,7 @@
 //!
 //! Every rank keeps its pin for a few seconds. Once a job has run for long, its coordinator announces
 //! that down the control tree. Each rank then keeps its pin for longer, and has the fragment's other
-//! copies pin the same position. If a host is lost, the next *generation* runs the same program on
+//! copies pin the same position. They also get its small results. If a host is lost, the next *generation* runs the same program on
 //! those pins. It shares no message with an earlier one, so two runs of a rank never mix.
 //!
 //! Anything here may be missing, and the query then starts again on a new snapshot.
@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use cutwise_runtime::Digest;
 use cutwise_segment::TableSnapshot;
 use cutwise_storage::{Pin, VERSION_RETENTION};
 use cutwise_types::{NodeId, Position, TableId};
@@ -32,6 +34,7 @@ const ANNOUNCED_RETENTION: Duration = Duration::from_secs(30);
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(8);
 const COPY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_COPY_REQUEST_COUNT: usize = 3;
+const RESULT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One run of a program on a snapshot.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -67,6 +70,8 @@ pub(crate) struct RetainedRanks(Mutex<BTreeMap<(JobId, NodeId), Arc<RetainedRank
 
 /// What the generations of one rank share on one node.
 pub(crate) struct RetainedRank {
+    snapshot: JobId,
+    rank: NodeId,
     state: Mutex<State>,
     /// Held by the generation that runs.
     run_lock: Arc<tokio::sync::Mutex<()>>,
@@ -83,6 +88,10 @@ struct State {
     latest_run: Option<(u32, JobId)>,
     /// The children of that generation, with their hosts.
     children: Vec<(NodeId, NodeId)>,
+    /// Small results of long computations, by a name that covers their inputs.
+    results: BTreeMap<Digest, Bytes>,
+    /// Those that this node has computed, and not yet sent to the other copies.
+    unsent_results: Vec<(Digest, Bytes)>,
     suspended_work: Vec<Box<dyn Any + Send>>,
     /// Present from an interruption until the next generation.
     suspension_deadline: Option<Instant>,
@@ -98,10 +107,17 @@ impl RetainedRanks {
                 pin: None,
                 latest_run: None,
                 children: Vec::new(),
+                results: BTreeMap::new(),
+                unsent_results: Vec::new(),
                 suspended_work: Vec::new(),
                 suspension_deadline: None,
             };
-            Arc::new(RetainedRank { state: Mutex::new(state), run_lock: Arc::default() })
+            Arc::new(RetainedRank {
+                snapshot,
+                rank,
+                state: Mutex::new(state),
+                run_lock: Arc::default(),
+            })
         };
         self.0.lock().entry((snapshot, rank)).or_insert_with(create_rank).clone()
     }
@@ -136,11 +152,11 @@ impl RetainedRanks {
 }
 
 impl RetainedRank {
-    /// Ends the earlier generation of `rank`, whose abort the header of `job` may have overtaken.
+    /// Ends the earlier generation, whose abort the header of `job` may have overtaken.
     pub async fn begin_generation(
         &self,
         node: &JobNode,
-        (job, rank): (JobId, NodeId),
+        job: JobId,
         number: u32,
         children: Vec<(NodeId, NodeId)>,
     ) -> JobResult<OwnedMutexGuard<()>> {
@@ -154,7 +170,7 @@ impl RetainedRank {
         };
         if let Some((_, earlier_job)) = earlier_run {
             // The coordinator resumes only a snapshot whose pins it has accepted.
-            node.registry.end_rank(earlier_job, rank, RankEnd::interrupt(true));
+            node.registry.end_rank(earlier_job, self.rank, RankEnd::interrupt(true));
         }
         let guard = self.run_lock.clone().lock_owned().await;
         self.state.lock().suspension_deadline = None;
@@ -197,6 +213,40 @@ impl RetainedRank {
         items.swap_remove(index).downcast().ok().map(|work| *work)
     }
 
+    pub fn has_results(&self) -> bool {
+        !self.state.lock().results.is_empty()
+    }
+
+    pub fn find_result(&self, name: &Digest) -> Option<Bytes> {
+        self.state.lock().results.get(name).cloned()
+    }
+
+    pub fn add_results(&self, results: Vec<(Digest, Bytes)>) {
+        self.state.lock().results.extend(results);
+    }
+
+    /// Gives `result` to the other copies, once the job is announced.
+    pub fn replicate_result(&self, node: &JobNode, name: Digest, result: Bytes) {
+        self.state.lock().unsent_results.push((name, result));
+        self.send_results(node);
+    }
+
+    fn send_results(&self, node: &JobNode) {
+        let mut state = self.state.lock();
+        if !state.is_announced || state.pin.is_none() || state.unsent_results.is_empty() {
+            return;
+        }
+        let (snapshot, rank) = (self.snapshot, self.rank);
+        let results = std::mem::take(&mut state.unsent_results);
+        for host in list_other_copies(node, rank) {
+            let request = JobRequest::RetainResults { snapshot, rank, results: results.clone() };
+            let mesh = node.mesh.clone();
+            node.spawn_task(async move {
+                mesh.send_request::<(), _>(host, &request, RESULT_TIMEOUT).await.ok();
+            });
+        }
+    }
+
     fn extend_retention(&self) {
         let mut state = self.state.lock();
         (state.is_announced, state.expiry_time) = (true, Instant::now() + ANNOUNCED_RETENTION);
@@ -227,11 +277,8 @@ pub(crate) fn announce_retention(
         envelope.send(&node.mesh, host, job.get_class(true)).ok();
     }
     let Some(RetainedPin { position, tables }) = retained.get_pin() else { return };
-    let catalog = node.catalog.get_snapshot();
-    for &host in catalog.get_candidates(rank).iter().chain([&rank]) {
-        if host == node.id || !node.mesh.is_reachable(host) {
-            continue;
-        }
+    retained.send_results(node);
+    for host in list_other_copies(node, rank) {
         let tables = tables.keys().copied().collect();
         let (mesh, request) =
             (node.mesh.clone(), JobRequest::RetainVersion { snapshot, rank, position, tables });
@@ -243,6 +290,12 @@ pub(crate) fn announce_retention(
             }
         });
     }
+}
+
+fn list_other_copies(node: &JobNode, home: NodeId) -> Vec<NodeId> {
+    let catalog = node.catalog.get_snapshot();
+    let copies = catalog.get_candidates(home).iter().copied().chain([home]);
+    copies.filter(|&host| host != node.id && node.mesh.is_reachable(host)).collect()
 }
 
 /// Pins the fragment of `rank` on this node at the `position` at which another host has pinned it.

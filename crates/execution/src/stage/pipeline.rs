@@ -60,6 +60,11 @@ impl OutputSize {
 }
 
 impl StageOutput {
+    /// Whether `rows` is the whole output.
+    pub fn is_held(&self) -> bool {
+        self.deferred.is_none() && self.discarded.is_none() && self.spilled.is_none()
+    }
+
     /// Makes the spilled rows of `stage` readable by its consumers.
     pub fn defer_spilled_rows(mut self, stage: StageId) -> Self {
         if let Some(rows) = self.spilled.clone() {

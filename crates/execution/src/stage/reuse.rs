@@ -114,10 +114,7 @@ impl<'a> OutputEntry<'a> {
 
     /// Keeps `rows`, the whole output, if `cpu_time` justifies that.
     pub fn store_output(&self, rows: &Batch, cpu_time: Duration) -> Result<()> {
-        let input_row_count: usize = self.inputs.iter().map(|input| input.rows.row_count).sum();
-        if self.mode == CacheMode::All
-            || cpu_time >= MIN_CPU_TIME + INPUT_ROW_TIME.mul_f64(input_row_count as f64)
-        {
+        if self.mode == CacheMode::All || justifies_name(self.pipeline, cpu_time) {
             self.insert_rows(
                 rows,
                 self.inputs
@@ -165,19 +162,21 @@ impl<'a> OutputEntry<'a> {
     }
 }
 
-/// Whether the output of `left` is also an output of `right`, on the same snapshot.
-pub(super) fn have_equal_outputs(left: &Pipeline, right: &Pipeline) -> bool {
-    let describe_pipeline = |pipeline: &Pipeline| {
-        let digests = pipeline.relations.iter().map(|(&id, relation)| {
-            let is_ordered = observes_order(&pipeline.plan, id, true);
-            let rows = &relation.batch;
-            (id, rows.row_count, PipelineInput { rows, is_ordered }.compute_digest())
-        });
-        (encode_message(&pipeline.plan), Vec::from_iter(digests))
-    };
-    !left.reads_spilled_rows()
-        && !right.reads_spilled_rows()
-        && describe_pipeline(left) == describe_pipeline(right)
+/// Returns a name that two pipelines share only if an output of one is an output of the other, on
+/// the same snapshot and rank. Returns `None` if an input is on disk.
+pub(super) fn compute_output_name(pipeline: &Pipeline) -> Option<Digest> {
+    let inputs = pipeline.relations.iter().map(|(&id, relation)| {
+        let (rows, is_ordered) = (&relation.batch, observes_order(&pipeline.plan, id, true));
+        (id, rows.row_count, PipelineInput { rows, is_ordered }.compute_digest())
+    });
+    (!pipeline.reads_spilled_rows())
+        .then(|| compute_digest(&encode_message(&(&pipeline.plan, Vec::from_iter(inputs)))))
+}
+
+/// Whether `cpu_time` is far more than it takes to name the inputs of `pipeline`.
+pub(super) fn justifies_name(pipeline: &Pipeline, cpu_time: Duration) -> bool {
+    let input_row_count: usize = pipeline.relations.values().map(Relation::row_count).sum();
+    cpu_time >= MIN_CPU_TIME + INPUT_ROW_TIME.mul_f64(input_row_count as f64)
 }
 
 struct PipelineInput<'a> {
