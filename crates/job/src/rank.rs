@@ -54,8 +54,6 @@ pub struct Rank {
     pub is_snapshot_committed: bool,
     /// Whether an earlier job has run the same program on the same snapshot.
     pub is_resumption: bool,
-    /// In a resumption, the ranks that do not run on their own nodes. Its trees predate that.
-    pub moved_ranks: NodeSet,
     retained: Option<Arc<RetainedRank>>,
     /// Only on the coordinator.
     events: Option<mpsc::UnboundedSender<RootEvent>>,
@@ -297,12 +295,6 @@ impl RankTask {
             local,
             is_snapshot_committed: false,
             is_resumption: header.is_resumption(),
-            moved_ranks: header
-                .hosts
-                .iter()
-                .filter(|_| header.is_resumption())
-                .map(|(rank, _)| *rank)
-                .collect(),
             retained: self.retained.clone(),
             events,
         };

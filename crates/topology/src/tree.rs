@@ -29,16 +29,6 @@ impl Tree {
         std::iter::successors(self.get_parent(node), |&node| self.get_parent(node)).count()
     }
 
-    /// Returns the tree in which each child of one of `nodes` has its nearest other ancestor as its
-    /// parent. The root keeps its children. The new edges need not be links.
-    pub fn bypass_nodes(&self, nodes: &NodeSet) -> Self {
-        let find_parent = |&parent: &Option<NodeId>| {
-            std::iter::successors(parent, |&node| self.get_parent(node))
-                .find(|&node| node == self.root || !nodes.contains(node))
-        };
-        Self { root: self.root, parents: self.parents.iter().map(find_parent).collect() }
-    }
-
     pub fn compute_height(&self) -> usize {
         self.list_members().iter().map(|node| self.count_hops(node)).max().unwrap_or(0)
     }

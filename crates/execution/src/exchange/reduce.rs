@@ -6,7 +6,6 @@
 //! Rows that need not meet are streamed: the near senders' rows then cross the root's links while
 //! the far senders are still receiving the plan.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -81,34 +80,26 @@ impl ExchangeRun<'_> {
         let is_streamed =
             self.is_streamed || self.senders.len() == 1 || *combine == Combine::Concatenate;
         let limits = split_by_weight(route, self.meter.limit.sender_bytes.min(1 << 48) as usize, 0);
-        // Streamed rows need not visit a relay, so they skip the detour to the host of a moved one.
-        let moved_ranks = &self.interpreter.rank.moved_ranks;
-        let trees = Vec::from_iter(route.trees.iter().map(|(tree, _)| {
-            match is_streamed && !moved_ranks.is_empty() {
-                true => Cow::Owned(tree.bypass_nodes(moved_ranks)),
-                false => Cow::Borrowed(tree),
-            }
-        }));
-        let stripes = trees.iter().zip(limits).enumerate().map(|(index, (tree, limit))| Stripe {
-            run: self,
-            index,
-            tree,
-            hop_count: route.trees[index].0.count_hops(rank),
-            tree_count: route.trees.len(),
-            combine,
-            is_streamed,
-            flow_control: FlowControl::default(),
-            channel: (communicator.open_channel(index))
-                .with_multipath(tree.get_parent(rank) == Some(tree.root)),
-            pending_children: tree.list_children(rank).into_iter().collect(),
-            contribution,
-            sent_bytes: 0,
-            remaining_row_count: match combine {
-                Combine::Top { limit, .. } => (*limit).try_into().unwrap_or(usize::MAX),
-                _ => usize::MAX,
-            },
-            byte_limit: limit.len() as u64,
-        });
+        let stripes =
+            route.trees.iter().zip(limits).enumerate().map(|(index, ((tree, _), limit))| Stripe {
+                run: self,
+                index,
+                tree,
+                tree_count: route.trees.len(),
+                combine,
+                is_streamed,
+                flow_control: FlowControl::default(),
+                channel: (communicator.open_channel(index))
+                    .with_multipath(tree.get_parent(rank) == Some(tree.root)),
+                pending_children: tree.list_children(rank).into_iter().collect(),
+                contribution,
+                sent_bytes: 0,
+                remaining_row_count: match combine {
+                    Combine::Top { limit, .. } => (*limit).try_into().unwrap_or(usize::MAX),
+                    _ => usize::MAX,
+                },
+                byte_limit: limit.len() as u64,
+            });
         let mut stripes: Vec<Stripe> = stripes.collect();
         let own_blocks = self.spilled_blocks.unwrap_or_default();
         if is_root {
@@ -198,7 +189,7 @@ impl ExchangeRun<'_> {
         stripes: Vec<Stripe<'_>>,
     ) -> Result<()> {
         let (fields, key_count) = (self.fields.to_vec(), count_sort_keys(stripes[0].combine));
-        let hop_count = stripes.iter().map(|stripe| stripe.hop_count).max().unwrap_or(1);
+        let hop_count = stripes.iter().map(Stripe::count_hops).max().unwrap_or(1);
         let encode = self.interpreter.compute_rows(rows.row_count, move |context| {
             Ok(encode_chunks(&sort_rows(rows, &fields, key_count, context)?, hop_count))
         });
@@ -296,8 +287,6 @@ struct Stripe<'a> {
     /// The index of `tree` in the route.
     index: usize,
     tree: &'a Tree,
-    /// To the root in the planned tree, so that a resumed job cuts the same chunks.
-    hop_count: usize,
     tree_count: usize,
     combine: &'a Combine,
     is_streamed: bool,
@@ -314,6 +303,10 @@ struct Stripe<'a> {
 }
 
 impl Stripe<'_> {
+    fn count_hops(&self) -> usize {
+        self.tree.count_hops(self.channel.rank())
+    }
+
     /// Returns the next chunk's sender and rows, and whether it is that sender's last.
     async fn receive_chunk(&mut self) -> Result<(NodeId, Bytes, bool)> {
         let (child, chunk) = self.channel.receive_any::<Chunk>().await?;
@@ -449,7 +442,7 @@ impl Stripe<'_> {
         }
         let (combine, fields) = (self.combine.clone(), self.run.fields.to_vec());
         // The trees may share their busiest link, which then carries the headers of all of them.
-        let hop_count = self.hop_count.div_ceil(self.tree_count);
+        let hop_count = self.count_hops().div_ceil(self.tree_count);
         let row_count = batches.iter().map(|batch| batch.row_count).sum();
         let max_row_count = self.remaining_row_count;
         self.remaining_row_count = max_row_count.saturating_sub(row_count);
