@@ -43,3 +43,14 @@ The first announcement had no number. In some runs on 64 processes, the control 
 
 Wrong guesses: frames that multiply on bypasses, and a failure report for each lost frame. The debug log showed 1.7 million requests to retain a version, for a few snapshots.
 Reliable messages arrive at least once, and this was the first whose copies each caused further messages. An announcement is now passed on once. A node also reports a job's failure only once.
+
+## Incomplete chunks
+
+With two crashes, one choice of trees took 32.6 s instead of 26. The first guess was the detour to a moved relay's host. Letting streamed rows skip such a relay (a commit on main, reverted) left that at 32.6 s, and
+made another case worse: 30.1 s. The messages showed that one of the root's links had completed no chunk in 6 s. The router chose a path for each frame, so every chunk had one frame behind the backlog of the other link,
+and the abort discarded all their other frames. With one path for up to six frames of a message, the four cases of the test take 25.8 to 26.6 s.
+
+## Finished ranks
+
+A rank that has finished is still needed by the next generation. If every node computes for 20 s and one crashes every 10 s, each crash would start another 20 s, and the query would never end.
+The small output of a long pipeline therefore goes to the replicas. A rank that is lost while it computes still starts again.

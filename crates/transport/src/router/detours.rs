@@ -57,6 +57,10 @@ impl DetourCache {
     }
 }
 
+/// This many frames of a message take the same path. A chunk of rows then waits for one path only, and
+/// an aborted job leaves few incomplete chunks, which its next attempt must send again.
+const PATH_FRAME_COUNT: usize = 6;
+
 impl Router {
     /// Queues each frame of `message` for `usual_hop`, or on a detour to the destination of `route`.
     pub(super) fn enqueue_with_detours(
@@ -68,11 +72,13 @@ impl Router {
     ) -> Result<()> {
         let mut frames: Vec<_> = std::iter::from_fn(|| message.split_front()).collect();
         frames.push(message);
-        frames.into_iter().try_for_each(|mut frame| {
+        let mut choice = None;
+        frames.into_iter().enumerate().try_for_each(|(index, mut frame)| {
+            if index % PATH_FRAME_COUNT == 0 {
+                choice = self.choose_detour(frame.class, usual_hop, route.destination, now);
+            }
             let mut next_hop = usual_hop;
-            if let Some((hop, detour)) =
-                self.choose_detour(frame.class, usual_hop, route.destination, now)
-            {
+            if let Some((hop, detour)) = choice {
                 (next_hop, frame.route) = (hop, Some(RouteHeader { detour, ..route }));
             }
             self.get_link(next_hop).enqueue_frame(frame, now)
