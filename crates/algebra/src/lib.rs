@@ -14,6 +14,7 @@ mod representation;
 mod statistics;
 mod time_order;
 mod traversal;
+mod value_sketch;
 mod variation;
 mod window;
 
@@ -37,5 +38,6 @@ pub use statistics::{
     ScanSize, Statistics, TableStatistics,
 };
 pub use time_order::find_time_column;
+pub use value_sketch::ValueSketch;
 pub use variation::{Agreement, distinguishes_equal_values, may_vary, may_vary_in_representatives};
 pub use window::{FrameBound, FrameUnit, Window, WindowCall, WindowFrame, WindowFunction};

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use cutwise_types::{NodeId, TableId, Value};
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_types::{NodeId, TableId, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{FrequentValues, Histogram, KeySource};
+use crate::{FrequentValues, Histogram, KeySource, ValueSketch};
 
 /// A key with more holders is *widespread*: messages between each pair cost more than a tree.
 pub const MAX_LISTED_HOLDERS: usize = 16;
@@ -70,6 +71,18 @@ pub struct ColumnStatistics {
     pub collision_probability: f32,
     pub histogram: Histogram,
     pub frequent_values: FrequentValues,
+    pub sketch: ValueSketch,
+}
+
+impl KeySource {
+    /// Returns `None` unless `schema` has `columns`, of which there is at least one.
+    pub fn from_columns(schema: &TableSchema, columns: &[usize]) -> Option<Self> {
+        let define_key = |&index: &usize| {
+            Some(Expr::column(ColumnId(index as u32), schema.columns.get(index)?.data_type.clone()))
+        };
+        let keys = columns.iter().map(define_key).collect::<Option<Vec<_>>>()?;
+        (!keys.is_empty()).then_some(Self { table: schema.id, keys })
+    }
 }
 
 /// What the sizing pass measured of one filtered scan, on all its homes.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use cutwise_algebra::Marginals;
 use cutwise_inference::{InferenceCache, Version};
-use cutwise_query::{QueryOptions, QueryOrigin, QueryRequest};
-use cutwise_runtime::{Share, decode_message};
+use cutwise_query::QueryRequest;
+use cutwise_runtime::decode_message;
 use cutwise_sql::Statement;
 use cutwise_transport::{Class, Request, Service};
 use cutwise_types::{Error, Result, TableId, TableSchema, quote_identifier, quote_literal};
@@ -117,27 +117,5 @@ async fn prepare_model(node: &Node, schema: &TableSchema) -> Result<bool> {
     else {
         return Err(Error::internal("a call of marginals is not bound as a query"));
     };
-    let submission_time = (node.config.wall_clock)();
-    let origin = QueryOrigin {
-        process_id: 0,
-        statement_number: 0,
-        sql: sql.into(),
-        role_name: "".into(),
-        is_plan_visible: false,
-        start_time: Instant::now(),
-        start_timestamp: submission_time,
-    };
-    let request = QueryRequest {
-        plan: query.plan,
-        catalog,
-        view_names: Vec::new(),
-        origin,
-        submission_time,
-        options: QueryOptions::default(),
-        overlay: None,
-        share: Share::BACKGROUND,
-        sharing_scope: None,
-        unavailable_homes: Default::default(),
-    };
-    node.executor.prepare_model(request).await
+    node.executor.prepare_model(QueryRequest::for_background(query.plan, catalog)).await
 }

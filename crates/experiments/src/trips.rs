@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -9,7 +10,7 @@ use cutwise_engine::{Outcome, Session, TestCluster};
 use cutwise_formats::{FileOptions, FileReader};
 use cutwise_topology::{Graph, Topology};
 use cutwise_trace::{PathStep, format_time};
-use cutwise_types::NodeId;
+use cutwise_types::{NodeId, TableSchema};
 use cutwise_workload::bench::compare_answer;
 use cutwise_workload::bundle::{
     QUERIES_FILE, Query, TOPOLOGY_FILE, WRITES_FILE, Write, read_records,
@@ -19,8 +20,8 @@ use itertools::Itertools;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::types::Type;
 
-/// The background work after a load takes up to 25 s, and then builds the indexes.
-const SETTLING_TIME: Duration = Duration::from_secs(45);
+/// The background work after a load starts within 30 s, and then builds indexes and fills slices.
+const SETTLING_TIME: Duration = Duration::from_secs(130);
 /// The indexes adapt to the writes with their next epoch.
 const WRITE_LEAD_TIME: Duration = Duration::from_secs(15);
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -62,11 +63,14 @@ async fn load_fragments(
     directory: impl AsRef<Path>,
 ) -> Result<()> {
     let mut session = cluster.open_session(node);
-    for table in cluster.genesis.tables.values() {
-        let path = directory.as_ref().join(format!("{}.parquet", table.name));
-        if !path.exists() {
-            continue;
-        }
+    let list_files = |table: &'_ Arc<TableSchema>| {
+        let path = directory.as_ref().join(&table.name);
+        let parts =
+            std::fs::read_dir(&path).into_iter().flatten().flatten().map(|part| part.path());
+        let paths = parts.chain([path.with_extension("parquet")]).filter(|path| path.exists());
+        Vec::from_iter(paths.sorted().map(|path| (table.clone(), path)))
+    };
+    for (table, path) in cluster.genesis.tables.values().flat_map(list_files).collect_vec() {
         let reader = FileReader::open(&path, &table.columns, FileOptions::default())?;
         let names =
             reader.list_column_indexes().iter().map(|&index| &table.columns[index].name).join(", ");
@@ -111,7 +115,13 @@ async fn run_queries(cluster: &TestCluster, queries: &[Query]) -> Result<()> {
     for query in queries {
         sleep(QUERY_INTERVAL).await;
         let (mut session, start_time) = (open_session(cluster, &query.node)?, Instant::now());
-        let rows = session.run_sql(&query.sql).await?.rows.context("a query has no rows")?;
+        let rows = match session.run_sql(&query.sql).await {
+            Ok(result) => result.rows.context("a query has no rows")?,
+            Err(error) => {
+                println!("Query {} failed: {error}", query.id);
+                continue;
+            }
+        };
         let rounds = start_time.elapsed().as_secs_f64() / graph.get_round_seconds();
         let types =
             rows.columns.iter().filter_map(|column| Type::from_oid(column.data_type.get_oid()));

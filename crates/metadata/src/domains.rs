@@ -1,6 +1,6 @@
 //! Finds the key domains: sets of columns that hold one kind of identifier, mostly on the same nodes.
 //!
-//! Statistics select the columns whose values have few holders. A few homes then measure how those
+//! Statistics select the columns whose values have few holders, and the composite keys. A few homes then measure how those
 //! columns overlap in their own fragments, so no value crosses a link. A wrong result costs time only.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,14 +11,15 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_holders::{KeyCode, MAX_SIDE_COUNT, NULL_CODE};
 use cutwise_runtime::run_compute;
-use cutwise_types::{DataType, Result, TableId, TableSchema, mix_bits};
+use cutwise_types::{Result, TableId, TableSchema, mix_bits};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::Metadata;
 use crate::key_reader::read_codes;
+use crate::references::is_key_type;
 use crate::requests::MetadataRequest;
+use crate::{Metadata, Reference};
 
 /// A column whose values have more holders on average gains little from an index.
 const MAX_HOLDER_COUNT: f64 = 4.0;
@@ -28,6 +29,8 @@ const MAX_SHARED_COUNT: u64 = 2_000_000;
 const SHARED_DIVISOR: u64 = 32;
 /// A column without a partner serves only groups and self-joins, which justify no larger index.
 const MAX_SINGLE_KEY_COUNT: u64 = 10_000_000;
+/// The statistics do not tell how many of a composite key's values are shared, so it is assumed that all are.
+const MAX_COMPOSITE_KEY_COUNT: u64 = MAX_SHARED_COUNT;
 const MEASURED_HOME_COUNT: usize = 3;
 const SAMPLE_SIZE: usize = 64;
 /// Two columns are joined if one has this share of the other's values, beyond chance.
@@ -40,9 +43,32 @@ const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KeyColumn {
     source: KeySource,
-    column_index: usize,
+    kind: KeyKind,
     distinct_count: u64,
     is_grouping_key: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+enum KeyKind {
+    Column {
+        index: usize,
+    },
+    /// It is compared only with the other sides of the references to `target`. No statistic tells its
+    /// holders, but a fragment with over `max_key_share` keys for each row shows that they are too many.
+    Composite {
+        target: KeySource,
+        max_key_share: f64,
+    },
+}
+
+impl KeyColumn {
+    fn get_column_index(&self) -> Option<usize> {
+        if let KeyKind::Column { index } = self.kind { Some(index) } else { None }
+    }
+
+    fn get_target(&self) -> Option<&KeySource> {
+        if let KeyKind::Composite { target, .. } = &self.kind { Some(target) } else { None }
+    }
 }
 
 /// How many sampled values of one column another column has on the same node.
@@ -64,9 +90,11 @@ pub(crate) async fn find_domains(
 ) -> Result<Vec<Vec<KeySource>>> {
     let (mut columns, mut homes) = (Vec::new(), BTreeSet::new());
     let link_state = metadata.node.mesh.get_link_state();
+    let composite_keys = list_composite_keys(metadata, catalog);
     for schema in catalog.tables.values() {
         let Some(statistics) = metadata.get_table(schema.id) else { continue };
-        let keys = list_key_columns(schema, &statistics);
+        let mut keys = list_key_columns(schema, &statistics);
+        keys.extend(composite_keys.iter().filter(|key| key.source.table == schema.id).cloned());
         // The same order for every table, so that the same homes measure all of them.
         let table_homes = (statistics.fragment_row_counts.iter().map(|(home, _)| *home))
             .filter(|&home| !keys.is_empty() && link_state.get_reachable_nodes().contains(home))
@@ -85,7 +113,8 @@ pub(crate) async fn find_domains(
     let measurements = try_join_all(Vec::from_iter(homes.into_iter().map(measure_home))).await?;
     let is_contained = |sampled: usize, searched: usize| {
         let overlaps = measurements.iter().map(|overlaps| overlaps[sampled][searched]);
-        exceeds_chance(overlaps, has_hint(catalog, [&columns[sampled], &columns[searched]]))
+        columns[sampled].get_target() == columns[searched].get_target()
+            && exceeds_chance(overlaps, has_hint(catalog, [&columns[sampled], &columns[searched]]))
     };
     let mut labels = Vec::from_iter(0..columns.len());
     for [first, second] in (0..columns.len()).array_combinations() {
@@ -113,7 +142,8 @@ pub(crate) fn describe_table(
     schema: &TableSchema,
     table: &TableStatistics,
 ) -> impl Clone + Eq + use<> {
-    let columns = list_key_columns(schema, table).into_iter().map(|column| column.column_index);
+    let columns =
+        list_key_columns(schema, table).into_iter().map(|column| column.get_column_index());
     let sizes = [table.row_count, table.fragment_row_counts.len() as u64].map(u64::checked_ilog2);
     (schema.id, sizes, columns.collect_vec())
 }
@@ -122,9 +152,7 @@ fn list_key_columns(schema: &TableSchema, table: &TableStatistics) -> Vec<KeyCol
     let columns = schema.columns.iter().zip(&table.columns).enumerate();
     columns
         .filter(|(_, (column, statistics))| {
-            (column.data_type.is_integer()
-                || column.data_type.is_text()
-                || column.data_type == DataType::Uuid)
+            is_key_type(&column.data_type)
                 && !column.is_dropped()
                 && has_few_holders(table, statistics)
         })
@@ -133,12 +161,35 @@ fn list_key_columns(schema: &TableSchema, table: &TableStatistics) -> Vec<KeyCol
             let key_count = statistics.fragment_distinct_sum;
             KeyColumn {
                 source: KeySource { table: schema.id, keys: vec![key] },
-                column_index,
+                kind: KeyKind::Column { index: column_index },
                 distinct_count: statistics.distinct_count,
                 is_grouping_key: key_count <= MAX_SINGLE_KEY_COUNT.min(table.row_count / 2),
             }
         })
         .collect()
+}
+
+/// Lists the sides of the references to composite keys. One with a local column has that column's index.
+fn list_composite_keys(metadata: &Metadata, catalog: &CatalogSnapshot) -> Vec<KeyColumn> {
+    let mut keys: Vec<KeyColumn> = Vec::new();
+    for Reference { source, target, .. } in metadata.infer_references(catalog) {
+        let distinct_count = metadata.get_table(target.table).map_or(0, |table| table.row_count);
+        for source in [source, target.clone()].into_iter().filter(|source| source.keys.len() > 1) {
+            let Some(table) = metadata.get_table(source.table) else { continue };
+            let mut columns = (source.keys.iter())
+                .filter_map(|key| table.columns.get(key.as_column()?.0 as usize));
+            let is_candidate = table.fragment_row_counts.len() > 1
+                && !columns.any(|column| has_few_holders(&table, column))
+                && keys.iter().all(|key| key.source != source);
+            if is_candidate && (1..=MAX_COMPOSITE_KEY_COUNT).contains(&distinct_count) {
+                let max_key_share =
+                    MAX_HOLDER_COUNT * distinct_count as f64 / table.row_count as f64;
+                let kind = KeyKind::Composite { target: target.clone(), max_key_share };
+                keys.push(KeyColumn { source, kind, distinct_count, is_grouping_key: false });
+            }
+        }
+    }
+    keys
 }
 
 /// A table with one home is no member of a domain, because it would make every key shared.
@@ -153,7 +204,7 @@ fn has_few_holders(table: &TableStatistics, column: &ColumnStatistics) -> bool {
 
 fn has_hint(catalog: &CatalogSnapshot, columns: [&KeyColumn; 2]) -> bool {
     let [Some(first), Some(second)] = columns.map(|column| {
-        Some((catalog.get_table_by_id(column.source.table)?.as_ref(), column.column_index))
+        Some((catalog.get_table_by_id(column.source.table)?.as_ref(), column.get_column_index()?))
     }) else {
         return false;
     };
@@ -188,8 +239,15 @@ pub(crate) async fn measure_overlaps(
     run_compute(move || {
         let read_column = |column: &KeyColumn| -> Result<Vec<KeyCode>> {
             let rows = context.tables.get(&column.source.table).cloned().unwrap_or_default();
-            let mut codes = read_codes(&context, &column.source, false, &rows, usize::MAX)?;
-            codes.retain(|&code| code != NULL_CODE);
+            let max_count = match column.kind {
+                KeyKind::Column { .. } => usize::MAX,
+                KeyKind::Composite { max_key_share, .. } => {
+                    (max_key_share * rows.count_live_rows() as f64).ceil() as usize
+                }
+            };
+            let mut codes = read_codes(&context, &column.source, false, &rows, max_count)?;
+            let has_few_holders = codes.len() <= max_count;
+            codes.retain(|&code| has_few_holders && code != NULL_CODE);
             Ok(codes)
         };
         let mut samples: Vec<Vec<KeyCode>> = Vec::new();

@@ -25,6 +25,7 @@ mod monitor;
 mod persistence;
 mod preparation;
 mod rank_keys;
+mod references;
 mod refresh;
 mod refresh_jobs;
 mod registration;
@@ -57,8 +58,9 @@ use self::leader::{RefreshRequest, refresh_as_leader};
 use self::monitor::{monitor_changes, suggest_refresh};
 use self::persistence::{Persistence, persist_metadata};
 pub use self::preparation::prepare_all_metadata;
+pub use self::references::Reference;
 pub use self::refresh::RefreshProgram;
-pub use self::statistics::{FilledSlices, SetupPolicy, StatisticsView};
+pub use self::statistics::{FilledSlices, SLICE_RETENTION, SetupPolicy, StatisticsView};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MetadataKey {

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use cutwise_algebra::{KeySource, Marginals};
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Result, TableId, TableSchema};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
@@ -134,12 +133,8 @@ fn list_references(catalog: &CatalogSnapshot) -> Vec<(KeySource, KeySource)> {
 }
 
 fn define_key_source(schema: &TableSchema, columns: &[usize]) -> Option<KeySource> {
-    let define_key = |&index: &usize| {
-        Some(Expr::column(ColumnId(index as u32), schema.columns.get(index)?.data_type.clone()))
-    };
-    let keys = columns.iter().map(define_key).collect::<Option<Vec<_>>>()?;
     let has_several_homes = schema.pinned_nodes.as_ref().is_none_or(|nodes| nodes.len() > 1);
-    (has_several_homes && !keys.is_empty()).then_some(KeySource { table: schema.id, keys })
+    KeySource::from_columns(schema, columns).filter(|_| has_several_homes)
 }
 
 /// Asks the leader for the missing statistics of the tables that this node has rows of.

@@ -2,18 +2,22 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cutwise_algebra::{HolderStatistics, KeySource, Statistics, TableStatistics};
 use cutwise_types::TableId;
 use lru::LruCache;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{Entry, IndexDefinition, Metadata, MetadataId, MetadataKey};
 
+/// A node keeps an unused slice for this long.
+pub const SLICE_RETENTION: Duration = Duration::from_secs(24 * 3600);
 const SLICE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 /// The share of their keys that lookup slices cover, by the queries that this node took part in.
-pub struct FilledSlices(Mutex<LruCache<u64, f32>>);
+pub struct FilledSlices(Mutex<LruCache<u64, (f32, Instant)>>);
 
 impl Default for FilledSlices {
     fn default() -> Self {
@@ -24,9 +28,14 @@ impl Default for FilledSlices {
 impl FilledSlices {
     /// Records that a query has requested `requested_share` of the keys, taken to be random ones.
     pub fn record_fill(&self, name: u64, requested_share: f32) {
-        let mut shares = self.0.lock();
-        let share = shares.get_or_insert_mut(name, || 0.0);
-        *share += (1.0 - *share) * requested_share;
+        let share = self.get_share(name);
+        self.0.lock().put(name, (share + (1.0 - share) * requested_share, Instant::now()));
+    }
+
+    fn get_share(&self, name: u64) -> f32 {
+        let shares = self.0.lock();
+        let entry = shares.peek(&name).filter(|(_, time)| time.elapsed() < SLICE_RETENTION);
+        entry.map_or(0.0, |(share, _)| *share)
     }
 }
 
@@ -63,7 +72,7 @@ impl Statistics for StatisticsView {
     }
 
     fn get_filled_share(&self, name: u64) -> f64 {
-        self.metadata.filled_slices.0.lock().peek(&name).map_or(0.0, |&share| share.into())
+        self.metadata.filled_slices.get_share(name).into()
     }
 
     fn get_holders(&self, source: &KeySource, target: &KeySource) -> Option<HolderStatistics> {

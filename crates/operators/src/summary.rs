@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use cutwise_algebra::{ColumnStatistics, FrequentValues, Histogram, TableStatistics};
+use cutwise_algebra::{ColumnStatistics, FrequentValues, Histogram, TableStatistics, ValueSketch};
 use cutwise_encoding::encode_batch;
 use cutwise_segment::{DistinctSketch, Part, PartRows, TableSnapshot, Zone};
 use cutwise_types::{Batch, NodeId, Result, Value};
@@ -19,6 +19,8 @@ const SAMPLE_ROW_COUNT: usize = 256;
 const MAX_TEXT_COUNT: u64 = 500_000;
 /// A column is clustered if a value lies in the ranges of fewer fragments than this, on average.
 const MAX_CLUSTERED_OVERLAP: f32 = 1.5;
+/// The overlap of fewer values is not worth copying their sketch to every node.
+const MIN_SKETCHED_COUNT: u64 = 16;
 
 /// The statistics of one table on a set of homes. The default describes no home.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -170,6 +172,11 @@ impl FragmentSummary {
                     as f32,
                 histogram: column.histogram.clone(),
                 frequent_values: column.frequent_values.clone(),
+                sketch: match column.zone.range {
+                    Some((Value::Float(_) | Value::Numeric(_), _)) => ValueSketch::default(),
+                    _ if distinct_count < MIN_SKETCHED_COUNT => ValueSketch::default(),
+                    _ => ValueSketch::new(column.sketch.get_registers(), distinct_count),
+                },
             }
         };
         TableStatistics {

@@ -137,6 +137,7 @@ impl Planner<'_> {
         let statistics = self.context.statistics.get_table(scan.table);
         let mut profile = profile_scan(scan, statistics.as_ref(), self.names.allocate_index());
         self.estimator.match_factors.apply_to_scan(&mut profile);
+        self.estimator.apply_holder_counts(&mut profile);
         let nodes = Rc::new(scan.homes.clone());
         let mut alternative =
             self.create_alternative(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);

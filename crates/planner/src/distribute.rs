@@ -15,6 +15,7 @@ use crate::joins::block_search::plan_join_rows;
 use crate::planner::Planner;
 use crate::strategies::aggregate::plan_aggregate;
 use crate::strategies::join_placement::{create_join, join_elsewhere};
+use crate::strategies::prepared_slices::plan_slice_fill;
 use crate::strategies::recursion::plan_recursive;
 use crate::strategies::sort::plan_sort;
 use crate::strategies::union::plan_union;
@@ -78,7 +79,8 @@ impl Planner<'_> {
             Plan::Reference { id, fields } => vec![self.plan_reference(*id, fields)?],
             Plan::Recursive(recursive) => plan_recursive(self, recursive)?,
             Plan::Marginals(marginals) => vec![self.plan_marginals(plan, marginals)?],
-            Plan::At { .. } | Plan::Exchange(_) | Plan::Lookup(_) | Plan::NodeIndex(_) => {
+            Plan::Lookup(lookup) => vec![plan_slice_fill(self, lookup)?],
+            Plan::At { .. } | Plan::Exchange(_) | Plan::NodeIndex(_) => {
                 return Err(Error::internal("the planner's input is already distributed"));
             }
         };

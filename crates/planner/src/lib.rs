@@ -39,6 +39,7 @@ use crate::output::limits::{check_time_budget, choose_max_join_time, compute_tol
 use crate::output::routing::{check_reachability, route_plan};
 use crate::planner::Planner;
 use crate::sharing::bind_shared_values;
+pub use crate::strategies::prepared_slices::build_slice_fill;
 
 /// Distributes the normalized logical `plan`. Its rows arrive at the coordinator.
 pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery> {

@@ -56,6 +56,7 @@ impl Executor {
             shared_runs: SharedRuns::default(),
             node,
         });
+        state.node.spawn_task(crate::preparation::maintain_slices(state.clone()));
         Self { state }
     }
 

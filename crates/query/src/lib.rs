@@ -10,6 +10,7 @@ mod messages;
 mod model_setup;
 mod plan_feedback;
 mod planning;
+mod preparation;
 mod replanning;
 mod search;
 mod setup;

@@ -50,6 +50,10 @@ impl DistinctSketch {
         }
     }
 
+    pub fn get_registers(&self) -> &[u8] {
+        &self.registers
+    }
+
     pub fn estimate_count(&self) -> u64 {
         if self.registers.is_empty() {
             return 0;

@@ -220,7 +220,11 @@ async fn restart_costs_no_attempt_and_a_silent_crash_only_its_detection() {
 
 #[tokio::test(start_paused = true)]
 async fn slices_follow_the_registry_without_crossing_the_mesh_again() {
+    // Prepared slices serve neither an expression nor a subset of the columns, so the first query fills its own.
+    const LOOKUP: &str = "SELECT class, count(*), sum(amount)
+        FROM uses JOIN registry ON coalesce(uses.part, 0) = registry.part GROUP BY 1";
     let pair = Pair::start().await;
+    pair.write(REGISTRY_HOME, "ALTER TABLE registry ADD COLUMN note TEXT").await;
     sleep(Duration::from_secs(20)).await;
     let first_bytes = pair.measure_bytes(LOOKUP).await;
     let writes = [
@@ -231,7 +235,8 @@ async fn slices_follow_the_registry_without_crossing_the_mesh_again() {
     ];
     for (node, statement) in writes {
         pair.write(node, statement).await;
-        assert!(pair.measure_bytes(LOOKUP).await < first_bytes / 5, "{statement}");
+        let bytes = pair.measure_bytes(LOOKUP).await;
+        assert!(bytes < first_bytes / 5, "{statement}: {bytes} bytes, {first_bytes} to fill");
     }
     pair.write(REGISTRY_HOME, "DELETE FROM registry WHERE class = 1").await;
     assert!(has_operator(&pair.check_query(LOOKUP).await, |plan| matches!(plan, Plan::Lookup(_))));

@@ -251,6 +251,70 @@ async fn column_that_becomes_widespread_does_not_spoil_its_domain() {
     assert!(byte_counts[0] < 20_000.0 && byte_counts[1] < 2000.0, "{byte_counts:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn slices_of_a_referenced_table_are_prepared_and_follow_its_changes() {
+    let cluster = start_cluster().await;
+    let query = "SELECT count(*) FROM readings JOIN registry ON meter = serial WHERE class < 3";
+    let record = check_query(&cluster, query, 48_000).await;
+    assert!(record.measurements.rounds < 20.0 && is_prepared(record));
+    let changes =
+        "UPDATE registry SET class = 3 WHERE serial = 7919; INSERT INTO registry VALUES (-1, 0)";
+    cluster.run_sql(REGISTRY_HOME, changes).await.unwrap();
+    cluster.run_sql(NodeId(0), "INSERT INTO readings VALUES (-1, 0, 0)").await.unwrap();
+    assert!(is_prepared(check_query(&cluster, query, 47_999).await));
+    cluster.run_sql(COORDINATOR, "ALTER TABLE registry ADD COLUMN note TEXT").await.unwrap();
+    check_query(&cluster, &format!("{query} AND note IS NULL"), 47_999).await;
+}
+
+/// Each aisle and each slot is on all nodes.
+#[tokio::test(start_paused = true)]
+async fn undeclared_composite_key_is_indexed_for_any_order_of_its_columns() {
+    let schema = "CREATE TABLE bays (aisle INTEGER, slot INTEGER, kind INTEGER);
+        CREATE TABLE events (slot INTEGER, aisle INTEGER, kind INTEGER)";
+    let cluster = TestCluster::start(build_ring(), schema, 1).await.unwrap();
+    for node in 0..4 {
+        let keys = format!(
+            "generate_series(0, 119) AS a, generate_series(0, 149) AS s WHERE (a * s / 7 + a + s) % 4 = {node}"
+        );
+        let inserts = format!(
+            "INSERT INTO bays SELECT a, s, s % 5 FROM {keys};
+             INSERT INTO events SELECT s, a, s % 5 FROM generate_series(1, 2), {keys}"
+        );
+        cluster.run_sql(NodeId(node), &inserts).await.unwrap();
+    }
+    sleep(Duration::from_secs(40)).await;
+    for keys in ["aisle, slot", "slot, aisle", "slot, kind, aisle"] {
+        let query = format!("SELECT count(*) FROM bays JOIN events USING ({keys})");
+        assert!(is_prepared(check_query(&cluster, &query, 36_000).await), "{query}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nearly_equal_or_disjoint_key_sets_move_few_of_their_keys() {
+    let schema = "CREATE TABLE stock (id BIGINT) WITH (nodes = 's000');
+        CREATE TABLE ledger (id BIGINT) WITH (nodes = 's002');
+        CREATE TABLE recalls (id BIGINT) WITH (nodes = 's002')";
+    let cluster = TestCluster::start(build_ring(), schema, 1).await.unwrap();
+    for (table, node, first) in [("stock", 0, 0), ("ledger", 2, 20), ("recalls", 2, 59_950)] {
+        let insert = format!(
+            "INSERT INTO {table} SELECT i::numeric * i * i * i * 1000000007 % 4611686018427387847
+             FROM generate_series({first}::bigint, {first} + 59999) AS i UNION ALL SELECT NULL"
+        );
+        cluster.run_sql(NodeId(node), &insert).await.unwrap();
+    }
+    cluster.run_sql(COORDINATOR, "ANALYZE").await.unwrap();
+    // One whole set takes about 150 rounds.
+    for (test, table, expected) in
+        [("NOT EXISTS", "ledger", 21), ("EXISTS", "ledger", 59_980), ("EXISTS", "recalls", 50)]
+    {
+        let query = format!(
+            "SELECT count(*) FROM stock WHERE {test} (SELECT FROM {table} WHERE id = stock.id)"
+        );
+        let rounds = check_query(&cluster, &query, expected).await.measurements.rounds;
+        assert!(rounds < 75.0, "{query}: {rounds} rounds");
+    }
+}
+
 /// A round trip takes 20 rounds. By way of the leader, the check of the holders takes up to 20 more.
 #[tokio::test(start_paused = true)]
 async fn valid_guesses_need_no_detour_through_the_leader() {

@@ -10,6 +10,7 @@ use cutwise_algebra::{ColumnAllocator, Lookup};
 use cutwise_collective::Communicator;
 use cutwise_expression::{ColumnId, Field};
 use cutwise_job::JobResult;
+use cutwise_metadata::SLICE_RETENTION;
 use cutwise_operators::LocalContext;
 use cutwise_runtime::compute_digest;
 use cutwise_runtime::{encode_message, run_compute};
@@ -34,7 +35,6 @@ use crate::stage::{Overflow, Pipeline, Stage, StageId, StageOutputs};
 const TREE_CHANNEL: usize = 0;
 const REQUEST_CHANNEL: usize = 1;
 const RESPONSE_CHANNEL: usize = 2;
-const SLICE_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// A query waits for the fetch of another only as long as its own would take: this long, and
 /// `KEY_FETCH_TIME` for each missing key of each requester.
 const MIN_FETCH_TIME: Duration = Duration::from_millis(250);

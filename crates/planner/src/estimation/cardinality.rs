@@ -1,6 +1,6 @@
 //! Derives the [`Profile`] of each local operator from the profiles of its inputs.
 
-use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction};
+use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, ValueSketch};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, combine_hashes};
 
@@ -19,7 +19,13 @@ impl Profile {
             origin: self.get_origin(expr),
             determinants: self.find_determinants(expr),
             signature: self.compute_signature(expr),
+            sketch: self.find_sketch(expr),
         }
+    }
+
+    pub fn find_sketch(&self, expr: &Expr) -> ValueSketch {
+        let column = expr.as_column().and_then(|id| self.find_column(id));
+        column.map(|column| column.sketch.clone()).unwrap_or_default()
     }
 
     /// Describes `keys` as columns without an id.

@@ -5,7 +5,7 @@ use cutwise_expression::{Expr, Field};
 use cutwise_types::DataType;
 
 use crate::estimation::period_join::estimate_period;
-use crate::estimation::profile::{ColumnProfile, Origin, Profile, UNIQUE_RATIO};
+use crate::estimation::profile::{ColumnEstimate, ColumnProfile, Origin, Profile, UNIQUE_RATIO};
 use crate::estimation::tuple_count::{Determinant, TupleCount};
 
 /// Further equalities between two tables are correlated with their key to some degree.
@@ -15,6 +15,9 @@ const MIN_UNMATCHED_SHARE: f64 = 0.05;
 
 /// The rows of a key with at most this many holders are assumed to be on the same nodes in each table.
 pub const MAX_LOCAL_HOLDER_COUNT: f32 = 4.0;
+
+/// The further nodes that the moved keys of a value reach, each weighted by its share of the value's history.
+const NEIGHBOUR_HOLDER_COUNT: f32 = 1.2;
 
 /// How the keys of two inputs match. Each array has the left input first.
 pub struct KeyMatch {
@@ -66,12 +69,22 @@ impl KeyMatch {
             false => 1.0,
         };
         let is_determined = self.columns[side].iter().any(|key| key.estimate.is_nearly_unique);
-        for ColumnProfile { estimate, .. } in columns {
+        for column in columns {
+            let estimate = column.estimate;
+            let key_count = (self.key_counts[side].total / estimate.distinct_count).max(1.0) as f32;
+            let mut copy_count = copy_count;
+            if copy_count.is_finite() && estimate.holder_count <= MAX_LOCAL_HOLDER_COUNT {
+                // A value with many keys is on every neighbour that has one of them.
+                let further_count = key_count * (copy_count - 1.0) / NEIGHBOUR_HOLDER_COUNT;
+                let spread = 1.0 - NEIGHBOUR_HOLDER_COUNT * (-further_count).exp_m1();
+                let spread = spread.min(MAX_LOCAL_HOLDER_COUNT / estimate.holder_count);
+                column.update_counts(|count| count.local *= f64::from(spread));
+                copy_count = copy_count.max(spread);
+            }
+            let estimate = &mut column.estimate;
             estimate.holder_count *= copy_count;
             if is_determined {
-                let key_count = (self.key_counts[side].total / estimate.distinct_count).max(1.0);
-                estimate.holder_count =
-                    estimate.holder_count.min(key_holder_count * key_count as f32);
+                estimate.holder_count = estimate.holder_count.min(key_holder_count * key_count);
             }
         }
     }
@@ -160,7 +173,10 @@ impl Profile {
             },
         );
         let skew_factor = skew_factor.min(max_probability * domain_size).max(1.0);
-        let domain_size = (domain_size * share).max(1.0);
+        let contained_share = (columns[0].iter().zip(&columns[1]))
+            .map(|(left, right)| left.sketch.bound_contained_share(&right.sketch))
+            .fold(1.0, f64::min);
+        let domain_size = (domain_size * share / contained_share).max(1.0);
         let get_factor = |(left, right): (&ColumnProfile, &ColumnProfile)| {
             left.estimate.match_factor.max(right.estimate.match_factor)
         };
@@ -191,6 +207,7 @@ impl Profile {
         profile.reductions = self.reductions.join(&right.reductions, removes_left_rows(join.kind));
         if removes_left_rows(join.kind) {
             profile.keep_matches(&join.keys, &key_match, 0, matched_share);
+            profile.intersect_sketches(&join.keys, &key_match, 0);
         }
         match join.kind {
             JoinKind::Semi => {
@@ -209,6 +226,7 @@ impl Profile {
                 let fanout = right.row_count / key_match.domain_size * key_match.skew_factor;
                 let mut matches = right.clone();
                 matches.keep_matches(&join.keys, &key_match, 1, key_match.get_matched_share(1));
+                matches.intersect_sketches(&join.keys, &key_match, 1);
                 let [is_left_key_unique, is_right_key_unique] = (key_match.columns.each_ref())
                     .map(|keys| keys.iter().any(|key| key.estimate.is_nearly_unique));
                 for column in &mut profile.columns {
@@ -252,7 +270,21 @@ impl Profile {
         if key_match.is_local() {
             self.source_node_count = self.source_node_count.min(key_match.source_node_count);
         }
+        // A value that determines the keys loses all its rows or none.
+        let keys_of_side = || key_match.columns[side].iter().map(|key| &key.determinants);
+        let kept_counts = Vec::from_iter(self.columns.iter().map(|column| {
+            let ColumnEstimate { distinct_count, local_distinct_count, .. } = column.estimate;
+            let determines_keys = keys_of_side().all(|key| column.determinants.determines(key));
+            let share = if determines_keys && !keys.is_empty() { share } else { 1.0 };
+            (share * distinct_count, share * local_distinct_count)
+        }));
         self.sample_rows(share);
+        for (ColumnProfile { estimate, .. }, (total, local)) in
+            self.columns.iter_mut().zip(kept_counts)
+        {
+            estimate.distinct_count = estimate.distinct_count.min(total);
+            estimate.local_distinct_count = estimate.local_distinct_count.min(local);
+        }
         let count = key_match.key_counts[side].scale(share);
         let signatures = key_match.columns.iter().flatten().map(|key| key.signature);
         let id = [side, 1 - side]
@@ -268,6 +300,21 @@ impl Profile {
             }
         }
         self.limit_distinct_counts();
+    }
+
+    /// Describes the joined keys of input `side` by the smaller domain, if the larger one contains it.
+    /// Otherwise no sketch describes them, and a later join must not remove the same keys again.
+    fn intersect_sketches(&mut self, keys: &[JoinKey], key_match: &KeyMatch, side: usize) {
+        let pairs = key_match.columns[0].iter().zip(&key_match.columns[1]).map(KeyPair::from);
+        for (key, [left, right]) in keys.iter().zip(pairs) {
+            if let Some(column) = self.find_column_mut([&key.left, &key.right][side]) {
+                let is_left_smaller = left.estimate.domain_size <= right.estimate.domain_size;
+                column.sketch = match left.sketch.bound_contained_share(&right.sketch) < 1.0 {
+                    true => Default::default(),
+                    false => if is_left_smaller { left } else { right }.sketch.clone(),
+                };
+            }
+        }
     }
 
     fn append_matches(&mut self, mut matches: Self, join: &Join, left_row_count: f64, fanout: f64) {
@@ -304,6 +351,12 @@ impl Profile {
     fn equate_columns(&mut self, source: &Expr, target: &Expr) {
         let (source_estimate, origin) = (self.estimate_expr(source), self.get_origin(source));
         let equal = self.find_determinants(source);
+        let own = self.find_determinants(target);
+        for column in &mut self.columns {
+            if column.determinants.determines(&own) || Some(column.field.id) == target.as_column() {
+                column.determinants.determined_scans |= equal.determined_scans;
+            }
+        }
         let Some(column) = self.find_column_mut(target) else { return };
         column.determinants.equal_scans |= equal.equal_scans;
         column.determinants.largest_row_count =

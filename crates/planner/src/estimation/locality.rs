@@ -6,6 +6,7 @@ use itertools::Itertools;
 
 use crate::alternative::PlanAlternative;
 use crate::estimation::Estimator;
+use crate::estimation::profile::{ColumnProfile, Origin, Profile};
 
 /// The bytes that building an index sends for each key, and in addition for each shared key.
 const INDEX_BYTES: (f64, f64) = (1.0, 10.0);
@@ -25,6 +26,31 @@ impl Estimator<'_> {
             })
         };
         input.nodes.len() > 1 && input.list_merge_keys().iter().any(is_local)
+    }
+
+    /// Corrects the `profile` of a scan by its holder indexes, which count shared keys exactly. Sketches of
+    /// distinct counts cannot show under a seventh of them.
+    pub fn apply_holder_counts(&self, profile: &mut Profile) {
+        for ColumnProfile { estimate, origin, field, .. } in &mut profile.columns {
+            let Origin::Stored { table, key, .. } = origin else { continue };
+            let may_be_key = !field.data_type.is_datetime()
+                && f64::from(estimate.holder_count) <= MAX_PRIVATE_HOLDER_COUNT;
+            let source =
+                may_be_key.then(|| KeySource { table: *table, keys: vec![Expr::clone(key)] });
+            let holders = source.and_then(|source| self.statistics.get_holders(&source, &source));
+            if let Some(holders) =
+                holders.filter(|holders| holders.transfer_count < holders.key_count)
+            {
+                // A key with two holders counts twice.
+                let shared_share = holders.transfer_count as f32 / holders.key_count as f32 / 2.0;
+                estimate.holder_count = estimate.holder_count.max(1.0 + shared_share);
+            }
+            if may_be_key {
+                // Stray rows would make most keys shared. So these have moved, on average halfway through their history.
+                let moved_share = (estimate.holder_count - 1.0) / 2.0;
+                estimate.remote_share = estimate.remote_share.map(|share| share.max(moved_share));
+            }
+        }
     }
 
     /// Guesses the statistics of an index that is not built yet, and the bytes to build it.

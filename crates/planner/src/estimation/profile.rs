@@ -4,7 +4,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use cutwise_algebra::{KeySource, TableStatistics};
+use cutwise_algebra::{KeySource, TableStatistics, ValueSketch};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, NodeId, TableId};
 use itertools::Itertools;
@@ -51,6 +51,8 @@ pub struct ColumnProfile {
     pub determinants: Determinants,
     /// Identifies the column's definition in every plan of the query, which its id does not.
     pub signature: u64,
+    /// Of the set that the values are drawn from.
+    pub sketch: ValueSketch,
 }
 
 /// Fact: how a value relates to the node that its row is on.
@@ -194,6 +196,7 @@ impl ColumnProfile {
             origin: Origin::Unknown,
             determinants: Determinants::default(),
             signature,
+            sketch: ValueSketch::default(),
         }
     }
 

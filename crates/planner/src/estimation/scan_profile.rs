@@ -45,6 +45,10 @@ pub fn profile_scan(
                 {
                     column.estimate =
                         estimate_stored_column(table, stored, field, profile.row_count);
+                    column.sketch = stored.sketch.clone();
+                    if column.estimate.is_nearly_unique {
+                        column.determinants.determined_scans = column.determinants.equal_scans;
+                    }
                 }
             }
             ScanColumn::HomeName => {
@@ -120,16 +124,39 @@ fn estimate_stored_column(
     }
 }
 
-/// Rows that are not on their value's main node are assumed to be on random nodes.
+/// Rows that are not on their value's main node are assumed to be on random nodes, in proportion to
+/// those nodes' rows. A value that a small fragment lacks is therefore no evidence of locality.
 fn estimate_remote_share(
     table: &TableStatistics,
     distinct_count: f64,
     distinct_sum: f64,
 ) -> Option<f32> {
-    let [(_, largest_row_count), _, ..] = table.fragment_row_counts[..] else { return None };
-    let other_count = (table.fragment_row_counts.len() - 1) as f64;
-    let hits_per_node = -(-((distinct_sum / distinct_count - 1.0) / other_count).min(1.0)).ln_1p();
-    let remote_count = (hits_per_node * other_count * distinct_count)
-        .min(table.row_count.saturating_sub(largest_row_count) as f64);
-    Some((remote_count / table.row_count.max(1) as f64) as f32)
+    const GROUP_COUNT: usize = 16;
+    /// Near the holders of a random placement, the error of a distinct count would seem to be locality.
+    const HOLDER_MARGIN: f64 = 1.1;
+    let [(_, largest_row_count), others @ ..] = &table.fragment_row_counts[..] else { return None };
+    let other_row_count = table.row_count.saturating_sub(*largest_row_count).max(1) as f64;
+    // Each group has a number of fragments of similar size, and their mean share of the other rows.
+    let groups =
+        Vec::from_iter(others.chunks(others.len().div_ceil(GROUP_COUNT).max(1)).map(|group| {
+            let row_count: u64 = group.iter().map(|(_, row_count)| row_count).sum();
+            (group.len() as f64, row_count as f64 / other_row_count / group.len() as f64)
+        }));
+    let holder_count = HOLDER_MARGIN * (distinct_sum / distinct_count - 1.0);
+    // Newton's method finds the remote rows of a value that reach so many further holders.
+    let (mut row_count, max_row_count) = (0.0, other_row_count / distinct_count);
+    for _ in 0..8 {
+        let (mut shortfall, mut slope) = (holder_count, f64::MIN_POSITIVE);
+        for &(count, share) in &groups {
+            let miss_probability = f64::exp(-share * row_count);
+            shortfall -= count * (1.0 - miss_probability);
+            slope += count * share * miss_probability;
+        }
+        row_count = max_row_count.min(row_count + shortfall.max(0.0) / slope);
+        if shortfall < 0.01 || row_count == max_row_count {
+            break;
+        }
+    }
+    let share = row_count * distinct_count / table.row_count.max(1) as f64;
+    (!others.is_empty()).then_some(share as f32)
 }

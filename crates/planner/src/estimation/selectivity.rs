@@ -296,6 +296,7 @@ fn limit_result_count(call: &Expr, inputs: &[ColumnEstimate]) -> Option<f64> {
         }
         Function::IsNull | Function::IsNotNull if inputs[0].null_fraction == 0.0 => Some(1.0),
         Function::Modulo => get_divisor(),
+        Function::HashBucket => convert_to_float(arguments.last()?.as_literal()?),
         Function::Divide if call.get_type().is_integer() => {
             let (low, high) = inputs[0].range?;
             Some((high - low) / get_divisor()? + 1.0)

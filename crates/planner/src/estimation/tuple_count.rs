@@ -37,11 +37,18 @@ pub struct Determinants {
     pub equal_scans: u64,
     /// The rows of the largest of those scans.
     pub largest_row_count: f64,
+    /// One bit for each joined scan of which the column's value selects one row.
+    pub determined_scans: u64,
 }
 
 impl Determinants {
     pub fn iterate_counts(&mut self) -> impl Iterator<Item = &mut TupleCount> {
         self.row.iter_mut().chain(&mut self.key).map(|determinant| &mut determinant.count)
+    }
+
+    /// Whether the column's value determines that of `other`, as a feeder does its region.
+    pub fn determines(&self, other: &Self) -> bool {
+        self.determined_scans & other.equal_scans != 0
     }
 
     pub fn get_row_id(&self) -> Option<u64> {
@@ -81,7 +88,7 @@ impl Profile {
         }
         let inputs = expr.get_columns().into_iter().map(find).collect_vec();
         match inputs.iter().map(Determinants::get_row_id).all_equal_value() {
-            Ok(_) => Determinants { key: None, ..inputs[0] },
+            Ok(_) => Determinants { key: None, determined_scans: 0, ..inputs[0] },
             Err(_) => Determinants::default(),
         }
     }

@@ -48,6 +48,7 @@ fn unite_columns(
         .max_by(|left, right| left.row_count.total_cmp(&right.row_count))
         .expect("a union has an input");
     let mut determinants = largest.columns[index].determinants;
+    determinants.determined_scans = 0;
     for count in determinants.iterate_counts() {
         *count = count.scale(row_count / largest.row_count);
     }
@@ -56,6 +57,12 @@ fn unite_columns(
         estimate: unite_estimates(&columns, row_count),
         origin: unite_origins(inputs, index),
         determinants,
+        sketch: columns
+            .iter()
+            .map(|column| &column.sketch)
+            .all_equal_value()
+            .cloned()
+            .unwrap_or_default(),
         signature: columns.iter().map(|column| column.signature).fold(0, u64::wrapping_add),
     }
 }

@@ -246,6 +246,10 @@ fn estimate_remote_rows(
         input.profile.profile_keys(keys).iter().map(|key| key.signature).collect();
     let lineage = compute_hash(signatures);
     let remote_share = input.profile.estimate_remote_share(keys).map_or(1.0, f64::from);
+    // Each remote row may be a partial group of its own, whereas the resident rows of a group have merged.
+    let merged_count = (input.profile.row_count - input.count_combined_rows())
+        .min(remote_share * count_aggregated_rows(input));
+    let remote_share = remote_share.max(merged_count / input.count_combined_rows());
     let resident_share = input.nodes.intersection(receivers).len() as f64
         / input.nodes.len().max(receivers.len()) as f64
         * (1.0 - remote_share);
@@ -265,6 +269,13 @@ fn estimate_remote_rows(
     let slack_bytes =
         f64::from(is_guess) * planner.estimator.estimate_message_size(&sample).sent_bytes;
     RemoteRows { lineage, count, slack_bytes }
+}
+
+/// Returns the most rows that any aggregate below `rows` has read on their nodes.
+fn count_aggregated_rows(rows: &PlanAlternative) -> f64 {
+    let Some(input) = rows.inputs.first().filter(|_| rows.transfer.is_none()) else { return 0.0 };
+    let is_aggregate = matches!(rows.operator, Plan::Aggregate(_));
+    count_aggregated_rows(input).max(if is_aggregate { input.profile.row_count } else { 0.0 })
 }
 
 fn move_rows(

@@ -57,7 +57,16 @@ pub fn send_to_holders(
         exchange.setup = cost.setup;
         Some(Rc::new(exchange))
     };
-    list_key_subsets(&keys).filter_map(build_exchange).collect()
+    let has_index = |keys: &Vec<&JoinKey>| {
+        let source = right.profile.find_key_source(keys.iter().map(|key| &key.right));
+        let target = left.profile.find_key_source(keys.iter().map(|key| &key.left));
+        source.zip(target).is_some_and(|(source, target)| is_indexed(planner, &source, &target))
+    };
+    let pairs = list_other_pairs(&keys).filter(has_index).collect_vec();
+    list_key_subsets(&keys)
+        .chain(pairs.iter().map(Vec::as_slice))
+        .filter_map(build_exchange)
+        .collect()
 }
 
 /// Lists the ways to combine the rows with equal `keys` on a node that holds some of those keys.
@@ -66,7 +75,25 @@ pub fn send_to_owners(
     input: &Rc<PlanAlternative>,
     keys: &[Expr],
 ) -> PlanAlternatives {
-    list_key_subsets(keys).filter_map(|keys| send_to_owner(planner, input, keys, 1.0)).collect()
+    let has_index = |keys: &Vec<Expr>| {
+        let source = input.profile.find_key_source(keys.iter());
+        source.is_some_and(|source| is_indexed(planner, &source, &source))
+    };
+    let pairs = list_other_pairs(keys).filter(has_index).collect_vec();
+    list_key_subsets(keys)
+        .chain(pairs.iter().map(Vec::as_slice))
+        .filter_map(|keys| send_to_owner(planner, input, keys, 1.0))
+        .collect()
+}
+
+fn is_indexed(planner: &Planner, source: &KeySource, target: &KeySource) -> bool {
+    planner.context.statistics.get_holders(source, target).is_some()
+}
+
+/// Lists the ordered pairs of `keys` that [`list_key_subsets`] lacks. A composite key's index has its
+/// columns in one order, and a query may have further keys.
+fn list_other_pairs<T: Clone + PartialEq>(keys: &[T]) -> impl Iterator<Item = Vec<T>> {
+    keys.iter().cloned().permutations(2).filter(move |pair| pair != keys)
 }
 
 /// The estimates of `input` are those of the `key_share` of the keys that includes the shared ones.

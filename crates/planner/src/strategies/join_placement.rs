@@ -17,6 +17,7 @@ use crate::strategies::lookup::join_by_lookup;
 use crate::strategies::outer_join::join_at_right;
 use crate::strategies::overlaps::deliver_overlapping_rows;
 use crate::strategies::partitioning::join_in_partitions;
+use crate::strategies::reconciliation::join_by_reconciliation;
 use crate::strategies::shuffle::join_by_shuffle;
 use crate::strategies::union::{deliver_union_inputs, join_union_inputs, join_with_union_inputs};
 
@@ -59,6 +60,9 @@ pub fn join_at_left(
     if planner.options.lookup {
         alternatives.extend(join_by_lookup(planner, join, left, right));
         alternatives.extend(join_with_union_inputs(planner, join, left, right));
+    }
+    if planner.options.hashed_key_filters {
+        alternatives.extend(join_by_reconciliation(planner, join, left, right));
     }
     let keys = swap_sides(join).keys;
     if planner.options.semijoin_reduction && is_selective(planner, right, left, &keys) {

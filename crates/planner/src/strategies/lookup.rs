@@ -20,11 +20,27 @@ use crate::cost::network::Collective;
 use crate::estimation::profile::Origin;
 use crate::planner::Planner;
 use crate::strategies::join_placement::has_large_message;
+use crate::strategies::prepared_slices::{drop_unread_columns, find_prepared_lookup};
 
 /// The size of the message that tells the requesters the table's version.
 const VERSION_BYTES: f64 = 32.0;
 /// A response has the number of rows of each key.
 const MATCH_COUNT_BYTES: f64 = 0.25;
+/// New and changed keys rarely take more.
+const MAX_PREPARED_FETCH_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Copy)]
+pub enum SliceState {
+    /// The slices of this name have only the lookup's columns, and queries fill them.
+    OnDemand {
+        name: u64,
+    },
+    /// The lookup fills the prepared slices of this name.
+    Preparing {
+        name: u64,
+    },
+    Prepared,
+}
 
 pub fn join_by_lookup(
     planner: &Planner,
@@ -55,55 +71,61 @@ pub fn join_by_lookup(
     let key_bytes = (left.profile.find_key_source(keys.iter()))
         .and_then(|source| planner.context.statistics.get_key_bytes(&source));
     let left = planner.share_rows(left);
-    // Rows that are too many to hold are produced twice, and only their keys are held.
-    let (requests, keys) = if left.as_shared_value().is_some() {
-        (left.clone(), keys)
-    } else {
-        let name_key = |key: Expr| (planner.allocate_field(key.get_type().clone()).id, key);
-        let requests = planner.aggregate_partially(
-            &left,
-            keys.into_iter().map(name_key).collect(),
-            Vec::new(),
-        );
-        (requests.clone(), requests.list_merge_keys())
-    };
-    let lookup = Lookup {
+    let mut lookup = Lookup {
         input: Plan::default(),
         requesters: (*left.nodes).clone(),
         keys,
         scan: scan.clone(),
         scan_keys,
         route: 0,
-        limit: SizeLimit {
-            fingerprint: name as u32 ^ requests.get_fingerprint(),
-            ..SizeLimit::default()
-        },
+        limit: SizeLimit { fingerprint: name as u32, ..SizeLimit::default() },
     };
+    let mut state = SliceState::OnDemand { name };
+    // If an attempt has fetched much, the prepared slices were lost, and fewer columns are faster.
+    let observed = planner.estimator.observed_sizes.get(&lookup.limit.fingerprint);
+    if observed.is_none_or(|size| size.routed_byte_count < MAX_PREPARED_FETCH_BYTES)
+        && let Some(prepared) = find_prepared_lookup(planner, &lookup, &left)
+    {
+        (lookup, state) = (prepared, SliceState::Prepared);
+    }
+    // Rows that are too many to hold are produced twice, and only their keys are held.
+    let mut requests = left.clone();
+    if left.as_shared_value().is_none() {
+        let name_key = |key: Expr| (planner.allocate_field(key.get_type().clone()).id, key);
+        let keys = lookup.keys.into_iter().map(name_key).collect();
+        requests = planner.aggregate_partially(&left, keys, Vec::new());
+        lookup.keys = requests.list_merge_keys();
+    }
+    if let SliceState::OnDemand { .. } = state {
+        lookup.limit.fingerprint ^= requests.get_fingerprint();
+    }
     let join_slices = |slices| {
-        let mut matches = replace_scan(planner, right, &slices);
+        let mut matches = replace_scan(planner, right, &drop_unread_columns(planner, slices));
         Rc::make_mut(&mut matches).profile.reductions = right.profile.reductions.clone();
         planner.apply_join(join, &left, &matches)
     };
-    create_lookup(planner, lookup, &requests, table, home, name, key_bytes)
+    create_lookup(planner, lookup, &requests, table, home, state, key_bytes)
         .into_iter()
         .map(join_slices)
         .collect()
 }
 
 /// Returns `None` if the first transfer of the slices would exceed the time budget.
-fn create_lookup(
+pub fn create_lookup(
     planner: &Planner,
     mut lookup: Lookup,
     requester: &Rc<PlanAlternative>,
     table: &PlanAlternative,
     home: NodeId,
-    name: u64,
+    state: SliceState,
     key_bytes: Option<f64>,
 ) -> Option<Rc<PlanAlternative>> {
     let key_estimates = lookup.keys.iter().map(|key| requester.profile.estimate_expr(key));
     // Other literals select other keys, until the slices cover the keys' whole domain.
-    let fill_query_count =
-        key_estimates.clone().map(|key| key.domain_size / key.distinct_count).fold(1.0, f64::max);
+    let fill_query_count = (key_estimates.clone())
+        .filter(|_| matches!(state, SliceState::OnDemand { .. }))
+        .map(|key| key.domain_size / key.distinct_count)
+        .fold(1.0, f64::max);
     let local_key_count: f64 = key_estimates.map(|key| key.local_distinct_count).product();
     let request_count =
         (local_key_count * requester.profile.node_count).min(requester.profile.row_count);
@@ -137,10 +159,15 @@ fn create_lookup(
     let observed = planner.estimator.observed_sizes.get(&lookup.limit.fingerprint);
     cold_bytes = cold_bytes.max(observed.map_or(0.0, |size| 2.0 * size.routed_byte_count as f64));
     let cold_seconds = cold_bytes / rate;
-    if cold_seconds > planner.context.time_budget.as_secs_f64() {
+    let get_missing_share = |name| 1.0 - planner.context.statistics.get_filled_share(name);
+    let (name, missing_share, limited_share) = match state {
+        SliceState::OnDemand { name } => (Some(name), get_missing_share(name), 1.0),
+        SliceState::Preparing { name } => (Some(name), 1.0, get_missing_share(name)),
+        SliceState::Prepared => (None, 0.0, 0.0),
+    };
+    if limited_share * cold_seconds > planner.context.time_budget.as_secs_f64() {
         return None;
     }
-    let missing_share = 1.0 - planner.context.statistics.get_filled_share(name);
     profile.clear_placement();
     profile.largest_share =
         (slice_row_count * requester.profile.largest_share / profile.row_count).min(1.0);
@@ -155,9 +182,12 @@ fn create_lookup(
     let mut transfer = planner.network.estimate_collective(collective, VERSION_BYTES, 1.0);
     // The keys go out before the other columns come back, so each byte of a slice crosses once.
     let seconds = (cold_seconds + 2.0 * transfer.latency_seconds) * missing_share;
-    let setup = Setup { name, seconds, filled_share: Some(1.0 / fill_query_count) };
-    // A new key costs a request and its reply. With filtered keys, every query has one.
-    let miss_seconds = 2.0 * transfer.latency_seconds * (fill_query_count / 4.0).min(1.0);
+    let setup =
+        name.map(|name| Setup { name, seconds, filled_share: Some(1.0 / fill_query_count) });
+    // A new key costs a request and its reply. With filtered keys every query has one, and prepared
+    // slices lack the keys of up to half an hour.
+    let miss_probability = if name.is_some() { (fill_query_count / 4.0).min(1.0) } else { 1.0 };
+    let miss_seconds = 2.0 * transfer.latency_seconds * miss_probability;
     lookup.limit.expected_bytes = cold_bytes as u64;
     let operator = Plan::Lookup(Box::new(lookup));
     let mut alternative = planner.create_alternative(
@@ -187,8 +217,8 @@ fn create_lookup(
         .cost
         .add_compute(requester.profile.get_largest_row_count() * MESSAGE_ROW_SECONDS / 3.0);
     alternative.cost.overhead_seconds +=
-        TRANSFER_WEIGHT * planner.charge_setup(&setup) + miss_seconds;
-    alternative.setup = Some(setup);
+        TRANSFER_WEIGHT * setup.map_or(0.0, |setup| planner.charge_setup(&setup)) + miss_seconds;
+    alternative.setup = setup;
     Some(Rc::new(alternative))
 }
 

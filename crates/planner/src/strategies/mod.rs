@@ -16,6 +16,8 @@ pub mod overlaps;
 pub mod partitioning;
 pub mod percentile;
 pub mod prefix_join;
+pub mod prepared_slices;
+pub mod reconciliation;
 pub mod recursion;
 pub mod shuffle;
 pub mod sort;

@@ -28,6 +28,7 @@ impl Fixture {
         let model_column = |&(_, value_count, holder_count): &ColumnModel| ColumnStatistics {
             histogram: Default::default(),
             frequent_values: Default::default(),
+            sketch: Default::default(),
             is_clustered: false,
             distinct_count: value_count.min(row_count),
             fragment_distinct_sum: ((value_count as f64 * holder_count.min(homes.len() as f64))

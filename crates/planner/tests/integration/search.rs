@@ -298,7 +298,7 @@ fn composite_key_is_recognized_through_equal_columns() {
     );
 }
 
-/// Moved meters give each feeder partial groups on several neighbours, which no statistic shows.
+/// Moved meters give each feeder partial groups on several neighbours.
 #[test]
 fn groups_of_a_region_stay_in_it_after_more_of_them_had_to_move() {
     let mut grid = create_grid();
