@@ -35,8 +35,15 @@ The direct sum needs no directory. The rank that registered a key last has learn
 A rank with a pending key waits for its own registration, which is under way already, and compares the answer with its guess. Anything else, such as a bulk load or a replica's
 rank, leaves the decision to the leader as before.
 
+## At full size
+
+With both changes, on another seed and other machines, no recent query took over 0.39 s, and none had over two passes. **The median did not improve:** 0.31 s against 0.29 s.
+The queries with an index had 20 to 31 messages on their paths, as the simulation predicts, but several consecutive hops of 20 to 110 ms, mostly around the nearby search.
+Two queries without an index took 0.21 s, and send a seventh of the bytes. We suspect that the machines' network delays the burst of small packets when most nodes start at once; that is
+not measured. The search sends about 4,400 messages for each index, the exchange 2,200, and the two checks 1,900.
+
 ## What stands in the way
 
 A join now takes 3 to 7 rounds more than a plain scan: two for the nearby search, one for the exchange, and the rest for the bytes of plan and result. On real machines, a query of
-one round trip and no index took 0.20 to 0.23 s, so a median of 0.2 s needs cheaper hops and not fewer. `daily_load_of_customer` and `orders_on_faulted_sections` go by way of a table's only home, which must
+one round trip and no index took 0.20 to 0.23 s, so a median of 0.2 s needs cheaper hops, probably by fewer messages beside the critical path. `daily_load_of_customer` and `orders_on_faulted_sections` go by way of a table's only home, which must
 confirm its version in any plan.
