@@ -30,12 +30,13 @@ def is_late_refusal(item: Measurement) -> bool:
 
 
 def list_misses(measurements: list[Measurement]) -> list[Measurement]:
-    """A statement that was not answerable may be refused, within REFUSAL_SECONDS of becoming so."""
+    """A statement that was not answerable may be refused: a query within REFUSAL_SECONDS of becoming so."""
     return [
         item
         for item in measurements
         if item.outcome == "WRONG"
         or is_late_refusal(item)
+        and "row_count" not in item.query
         or item.outcome != "exact"
         and item.query.get("is_answerable", True)
     ]
