@@ -68,3 +68,20 @@ A handover waited 16.7 s plus the longest fence lease, because X might answer qu
 revocation, so the home continues at once. The wait remains if X was the only candidate, or may still serve a finished seal.
 
 ## Results
+
+All real processes ran on one machine with a load average of 60 to 700 on 32 cores, so only the counts mean something. Each row is one run.
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| 64 nodes, six lose power and one stays off; failures of answerable grid-wide queries, three seeds | All, from the first restart on (185 of 185, an earlier run) | 0 of 235, 0 of 271 and 0 of 225 |
+| The same, answerable writes that a node refused | 551 on one neighbour | 0. Eleven writes and two queries could not connect to a starting process, and the overloaded driver left some writes unsent |
+| The same, answerable queries of four adjacent nodes | | 4 of 557 failed, while a witness of their fragment was off too |
+| `restoration` on 48 small nodes, seed 2; misses of queries in the second minute after the restarts, and after it | 306 of 312, and 180 of 181 | 0 and 0. A first run at a load average of 670 had 76 and 13, nearly all `53000` |
+| `tools/history`, `restoration` on 9 nodes: first grid-wide answer after the power returns | | 6.2 s, and no violation |
+| Fresh seeds of `absent-node` after the last fix | | 0 of 3,000 fail. With the planted fault `trusted-log-copy`, 7 of 40 do |
+| Mean of 1,284 calm writes in 60 simulated clusters | 59.4 ms | 59.4 ms |
+
+Restarted catalog voters needed no change: with four or more, each recovers from the states of half of them. Three voters still need the command.
+
+What remains refused without an operator: a second absent node among a fragment's copies and witnesses. Skipping an absent witness would be easy, but it may be the only one that knows what a candidate had
+acknowledged, and then a snapshot of any age would pass. A sealed home that returns while a candidate is off still waits 25 s before it writes, although the other candidate could tell it how long ago the catalog dropped that one.

@@ -5,20 +5,11 @@ use cutwise_storage::DiskImage;
 use cutwise_types::NodeId;
 use tokio::time::{Instant, sleep};
 
+use crate::forced_recovery::{FIRST, SECOND_CANDIDATE, start_grid};
 use crate::harness::check_script;
 use crate::healing::*;
 
-/// The candidates of `CENTRE`.
-const FIRST: NodeId = NodeId(1);
-const SECOND_CANDIDATE: NodeId = NodeId(3);
 const CENTRE_COUNT: &str = "SELECT count(*) FROM events WHERE cutwise_node = 's004'";
-
-async fn start_grid() -> TestCluster {
-    let cluster = start_cluster(build_grid(&[])).await;
-    assert_eq!(cluster.genesis.get_candidates(CENTRE), [FIRST, SECOND_CANDIDATE]);
-    sleep(5 * SECOND).await;
-    cluster
-}
 
 /// `CENTRE` and `FIRST` write alone for `seconds`, and then stop. Returns the disk of `node` from
 /// before their last write.

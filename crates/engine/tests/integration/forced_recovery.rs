@@ -12,13 +12,13 @@ use crate::harness::check_script;
 use crate::healing::*;
 
 /// The candidates of `CENTRE`.
-const FIRST: NodeId = NodeId(1);
-const SECOND_CANDIDATE: NodeId = NodeId(3);
+pub const FIRST: NodeId = NodeId(1);
+pub const SECOND_CANDIDATE: NodeId = NodeId(3);
 const READER: NodeId = NodeId(7);
 const LOG_NAME: &str = "fragment-4.log";
 const FORCE: &str = "7: ALTER CLUSTER DECLARE LOST 's001,s004' FORCE => ALTER CLUSTER";
 
-async fn start_grid() -> TestCluster {
+pub async fn start_grid() -> TestCluster {
     let cluster = start_cluster(build_grid(&[])).await;
     assert_eq!(cluster.genesis.get_candidates(CENTRE), [FIRST, SECOND_CANDIDATE]);
     sleep(5 * SECOND).await;
