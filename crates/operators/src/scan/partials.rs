@@ -148,7 +148,7 @@ pub(super) fn aggregate_parts<'a>(
     let aggregate_others = &mut |partial: &Aggregation, parts: &[Part], sink: &mut Sink<'_>| {
         aggregate_values(scan, partial, true, parts.iter().collect(), sink)
     };
-    match aggregate_codes(scan, aggregation, &parts, None, aggregate_others, sink)? {
+    match aggregate_codes(scan, aggregation, &parts, &[], aggregate_others, sink)? {
         Some(flow) => Ok(flow),
         None => aggregate_values(scan, aggregation, is_optional, parts, sink),
     }
@@ -263,7 +263,7 @@ fn compute_partial(
         None => {
             let parts =
                 Vec::from_iter(parts.iter().filter(|part| get_large_segment(part).is_some()));
-            (definition.clone(), CodedPlan::new(&scan, aggregation, &parts, None)?)
+            (definition.clone(), CodedPlan::new(&scan, aggregation, &parts, &[])?)
         }
     };
     coded_plans.truncate(MAX_CODED_PLAN_COUNT - 1);

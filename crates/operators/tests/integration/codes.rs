@@ -38,7 +38,7 @@ fn generate_readings(generator: &mut Generator, row_count: usize, seed: u64) -> 
     rows
 }
 
-/// The second table has a row for most keys of the first, and a repeated key for some seeds.
+/// The other tables have a row for many keys of the first, and a repeated key for some seeds.
 fn create_contexts(generator: &mut Generator, row_count: usize, seed: u64) -> [LocalContext; 2] {
     let mut rows = generate_readings(generator, row_count, seed);
     let mut dimension = Vec::from_iter(rows.iter().take(40).cloned());
@@ -49,6 +49,9 @@ fn create_contexts(generator: &mut Generator, row_count: usize, seed: u64) -> [L
         let mut context = create_context();
         context.tables.insert(TableId(0), generator.generate_snapshot(&rows));
         context.tables.insert(TableId(1), generator.generate_snapshot(&dimension));
+        context
+            .tables
+            .insert(TableId(2), generator.generate_snapshot(&dimension[dimension.len() / 3..]));
         rows.shuffle(&mut generator.rng);
         context
     })
@@ -126,12 +129,18 @@ fn generate_plan(generator: &mut Generator) -> Plan {
     if generator.rng.random() {
         input = generator.add_filters(input);
     }
-    if generator.rng.random_bool(0.3) {
-        let dimension = generator.generate_scan(TableId(1));
-        let [left, right] = [&input, &dimension].map(|plan| plan.get_fields()[1].to_expr());
-        let kind = if generator.rng.random_bool(0.8) { JoinKind::Inner } else { JoinKind::Semi };
-        input =
-            input.join(kind, dimension, vec![JoinKey { left, right, nulls_equal: false }], None);
+    for table in [1, 2].map(TableId) {
+        use JoinKind::{Anti, Inner, Left, Semi};
+        if generator.rng.random_bool(0.35) {
+            let dimension = generator.generate_scan(table);
+            // The left key may belong to the previous dimension.
+            let left = input.get_fields().into_iter().skip(1).step_by(7).collect::<Vec<_>>();
+            let left = left.choose(&mut generator.rng).unwrap().to_expr();
+            let (right, nulls_equal) =
+                (dimension.get_fields()[1].to_expr(), generator.rng.random_bool(0.2));
+            let kind = *[Inner, Inner, Inner, Left, Semi, Anti].choose(&mut generator.rng).unwrap();
+            input = input.join(kind, dimension, vec![JoinKey { left, right, nulls_equal }], None);
+        }
     }
     let fields = input.get_fields();
     let (key_count, call_count) =

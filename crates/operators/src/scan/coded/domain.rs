@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use cutwise_algebra::JoinKind;
 use cutwise_encoding::IntegerMapping;
 use cutwise_expression::{ColumnId, Expr, evaluate, evaluate_predicate};
 use cutwise_segment::{CodeReader, Segment};
@@ -104,21 +105,30 @@ impl Domain {
         if let Coding::Range { origin } = self.coding { Some(origin) } else { None }
     }
 
-    /// Adds the columns of `dimension`. Returns whether each code has a row there, or `None` if the
-    /// domain is too large or a key of `dimension` repeats.
-    pub fn join_dimension(&mut self, dimension: &Dimension) -> Option<Vec<bool>> {
-        let (values, mut keys) = (self.build_rows()?.columns[0].clone(), ValueMap::default());
+    /// Adds the columns of `dimension`, and returns those `codes` that the join keeps. Returns `None` if
+    /// the key cannot be evaluated, or would repeat a row.
+    pub fn join_dimension(&mut self, dimension: &Dimension, codes: &[u32]) -> Option<Vec<u32>> {
+        let (values, mut keys) =
+            (self.evaluate_codes(&dimension.scan_key, codes)?, ValueMap::default());
         let ids = keys.map_values(&dimension.keys, Access::Insert);
-        let mut rows = vec![NULL_INDEX; keys.len() + 1];
-        for (row, id) in (0..).zip(ids).filter(|&(row, _)| !dimension.keys.is_null(row as usize)) {
-            let is_first = std::mem::replace(&mut rows[id as usize], row) == NULL_INDEX;
-            (is_first || dimension.is_semijoin).then_some(())?;
+        let mut key_rows = vec![NULL_INDEX; keys.len() + 1];
+        let can_match =
+            |&(row, _): &(u32, u32)| dimension.nulls_equal || !dimension.keys.is_null(row as usize);
+        for (row, id) in (0..).zip(ids).filter(can_match) {
+            let is_first = std::mem::replace(&mut key_rows[id as usize], row) == NULL_INDEX;
+            (is_first || !dimension.kind.outputs_right_columns()).then_some(())?;
         }
-        let ids = keys.map_values(&values, Access::Find);
-        let rows = map_slice(&ids, |id| rows[(id as usize).min(rows.len() - 1)]);
+        let mut rows = vec![NULL_INDEX; self.count_codes()];
+        for (&code, id) in codes.iter().zip(keys.map_values(&values, Access::Find)) {
+            rows[code as usize] = key_rows[(id as usize).min(keys.len())];
+        }
         self.rows.as_mut()?.columns.extend(dimension.rows.take_or_null(&rows).columns);
         self.ids.extend(&dimension.ids);
-        Some(map_slice(&rows, |row| row != NULL_INDEX))
+        let is_kept = |&code: &u32| {
+            dimension.kind == JoinKind::Left
+                || (rows[code as usize] == NULL_INDEX) == (dimension.kind == JoinKind::Anti)
+        };
+        Some(codes.iter().copied().filter(is_kept).collect())
     }
 
     /// Returns `None` if the domain is too large.

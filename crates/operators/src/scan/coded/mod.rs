@@ -19,7 +19,7 @@ mod time_digit;
 use std::sync::Arc;
 
 pub(super) use aggregator::CodedAggregator;
-use cutwise_algebra::AggregateCall;
+use cutwise_algebra::{AggregateCall, JoinKind};
 use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_segment::{Part, PartRows, Zone};
 use cutwise_types::simd::map_pairs;
@@ -41,9 +41,13 @@ const MAX_FAILURE_COUNT: usize = 3;
 
 /// A relation that is joined with one column of a scan.
 pub(super) struct Dimension {
+    /// The stored column that `scan_key` reads, directly or through earlier dimensions.
     column: ColumnId,
+    scan_key: Expr,
+    /// The scan is the left input.
+    kind: JoinKind,
+    nulls_equal: bool,
     keys: Arc<Column>,
-    is_semijoin: bool,
     /// Name the columns of `rows`, and no stored column.
     ids: Vec<ColumnId>,
     rows: Batch,
@@ -58,7 +62,7 @@ pub(super) fn aggregate_codes(
     scan: &PartScan<'_>,
     aggregation: &Aggregation,
     parts: &[&Part],
-    dimension: Option<&Dimension>,
+    dimensions: &[Dimension],
     aggregate_values: &mut AggregateValues<'_>,
     sink: &mut Sink<'_>,
 ) -> Result<Option<Flow>> {
@@ -66,7 +70,7 @@ pub(super) fn aggregate_codes(
         return Ok(None);
     }
     let (partial, merge) = split_aggregation(aggregation);
-    let Some(plan) = CodedPlan::new(scan, &partial, parts, dimension)? else { return Ok(None) };
+    let Some(plan) = CodedPlan::new(scan, &partial, parts, dimensions)? else { return Ok(None) };
     let mut merger = Merger {
         aggregation,
         aggregator: Aggregator::new(&merge, scan.context),

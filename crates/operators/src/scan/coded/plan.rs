@@ -67,7 +67,7 @@ pub(super) struct Domains<'a> {
     pub list: Vec<Domain>,
     time_filters: Vec<TimeDigit>,
     segments: &'a [&'a Segment],
-    dimension: Option<&'a Dimension>,
+    dimensions: &'a [Dimension],
     max_value_count: usize,
 }
 
@@ -84,8 +84,11 @@ impl Domains<'_> {
     /// none, because its zone maps and runs save more.
     pub fn find_domain(&mut self, expr: &Expr) -> Result<Option<usize>> {
         let (mut columns, mut has_time) = (Vec::new(), false);
-        expr.visit(&mut |node| match (node.as_column(), self.dimension) {
-            (Some(id), Some(dimension)) if self.is_joined(id) => columns.push(dimension.column),
+        expr.visit(&mut |node| match (
+            node.as_column(),
+            node.as_column().and_then(|id| self.find_dimension(id)),
+        ) {
+            (_, Some(dimension)) => columns.push(dimension.column),
             (id, _) => {
                 has_time |= id.is_some() && node.get_type().is_datetime();
                 columns.extend(id);
@@ -111,9 +114,13 @@ impl Domains<'_> {
             .map(DigitSource::Time)
     }
 
-    /// Whether `id` is a column of the dimension.
+    /// Whether `id` is a column of a dimension.
     pub fn is_joined(&self, id: ColumnId) -> bool {
-        self.dimension.is_some_and(|dimension| dimension.ids.contains(&id))
+        self.find_dimension(id).is_some()
+    }
+
+    fn find_dimension(&self, id: ColumnId) -> Option<&Dimension> {
+        self.dimensions.iter().find(|dimension| dimension.ids.contains(&id))
     }
 
     fn open_domain(&mut self, column: ColumnId) -> Result<Option<usize>> {
@@ -149,7 +156,7 @@ impl CodedPlan {
         scan: &PartScan<'_>,
         aggregation: &Aggregation,
         parts: &[&Part],
-        dimension: Option<&Dimension>,
+        dimensions: &[Dimension],
     ) -> Result<Option<Self>> {
         let (context, limits) = (scan.context, &scan.context.resources.limits);
         let is_forced = limits.min_coded_row_count == 0;
@@ -173,7 +180,7 @@ impl CodedPlan {
             list: Vec::new(),
             time_filters: Vec::new(),
             segments: &segments,
-            dimension,
+            dimensions,
             max_value_count,
         };
         let mut drafts = BTreeMap::new();
@@ -292,18 +299,17 @@ fn measure_selectivity(scan: &PartScan<'_>, blocks: &[(&Part, usize)]) -> f64 {
     shares.map(|share| share.unwrap_or(0.0)).sum::<f64>() / samples.len() as f64
 }
 
-/// Applies the join with the dimension, and those `filters` that codes can answer. Returns the share of
-/// the codes that pass, or `None` if the join cannot use codes.
+/// Applies the joins with the dimensions, and those `filters` that codes can answer. Returns the share of
+/// the codes that pass, or `None` if a join cannot use codes.
 fn restrict_keys(
     filters: &[RuntimeFilter],
     domains: &mut Domains<'_>,
     drafts: &mut BTreeMap<usize, DigitDraft>,
 ) -> Result<Option<f64>> {
-    if let Some(dimension) = domains.dimension {
+    for dimension in domains.dimensions {
         let outcome = domains.open_domain(dimension.column)?.and_then(|index| {
             domains.restrict_codes((index, drafts), |domain, codes| {
-                let has_match = domain.join_dimension(dimension)?;
-                Some(codes.iter().copied().filter(|&code| has_match[code as usize]).collect())
+                domain.join_dimension(dimension, codes)
             })
         });
         if outcome.is_none() {

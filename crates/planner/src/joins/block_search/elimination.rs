@@ -172,13 +172,14 @@ impl BlockSearch<'_> {
         }
         let profile = &sub_plan.alternative.profile;
         let keys = profile.profile_keys(&keys.iter().map(Field::to_expr).collect_vec());
-        // One frequent value among unique ones would make a later join quadratic.
+        // One frequent value among unique ones would make a later join quadratic. The search would prune
+        // that aggregate, because it removes few rows.
         let has_frequent_value = |skew: f64| skew * profile.row_count > MAX_EQUAL_ROW_COUNT;
-        if keys.iter().any(|key| {
-            key.estimate.is_nearly_unique
-                && !has_frequent_value(key.estimate.get_significant_skew())
-        }) {
-            return Some(false);
+        let mut unique_keys = keys.iter().filter(|key| key.estimate.is_nearly_unique).peekable();
+        if unique_keys.peek().is_some() {
+            return Some(
+                unique_keys.all(|key| has_frequent_value(key.estimate.get_significant_skew())),
+            );
         }
         // A missing aggregate can make a later join explode, whereas a small one costs little.
         let is_small = profile.get_largest_row_count() <= MAX_SMALL_ROW_COUNT;
