@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_algebra::AggregateCall;
+use cutwise_algebra::{AggregateCall, JoinKind};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{BLOCK_ROW_COUNT, Part, Segment};
 use cutwise_types::simd::{map_slice, take_indexes, test_any};
@@ -175,6 +175,9 @@ impl CodedPlan {
         {
             return Ok(None);
         }
+        if !is_forced && has_short_key_list(scan.filters, dimensions, &segments) {
+            return Ok(None);
+        }
         let max_value_count = if is_forced { usize::MAX } else { row_count / ROWS_PER_VALUE };
         let mut domains = Domains {
             list: Vec::new(),
@@ -297,6 +300,25 @@ fn measure_selectivity(scan: &PartScan<'_>, blocks: &[(&Part, usize)]) -> f64 {
     let samples = blocks.iter().step_by(blocks.len().div_ceil(SAMPLE_COUNT));
     let shares = samples.clone().map(|&(part, block)| scan.measure_selectivity(part, block));
     shares.map(|share| share.unwrap_or(0.0)).sum::<f64>() / samples.len() as f64
+}
+
+/// Whether a join keeps too few of a column's values. This decodes no dictionary.
+fn has_short_key_list(
+    filters: &[RuntimeFilter],
+    dimensions: &[Dimension],
+    segments: &[&Segment],
+) -> bool {
+    let joins = dimensions.iter().filter(|dimension| {
+        matches!(dimension.kind, JoinKind::Inner | JoinKind::Semi)
+            && dimension.scan_key.as_column() == Some(dimension.column)
+    });
+    let lists = filters.iter().filter_map(|filter| Some((filter.column, filter.get_keys()?)));
+    lists.chain(joins.map(|join| (join.column, &join.keys))).any(|(column, keys)| {
+        let sketch = segments[segments.len() / 2].get_sketch(column.0 as usize);
+        sketch.is_some_and(|sketch| {
+            sketch.estimate_count() as f64 > MAX_SELECTIVITY_RATIO * keys.len() as f64
+        })
+    })
 }
 
 /// Applies the joins with the dimensions, and those `filters` that codes can answer. Returns the share of
