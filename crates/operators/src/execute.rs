@@ -18,7 +18,7 @@ use crate::runtime_filter::{KeySelection, RuntimeFilter, find_source_column, tra
 use crate::scan::ScanPipeline;
 use crate::sort::stream_sort;
 use crate::stream::{
-    CHUNK_ROW_COUNT, Flow, Input, Sink, emit_batch, emit_chunks, evaluate_in_slices, slice_stream,
+    Flow, Input, Sink, emit_batch, emit_chunks, emit_long_chunks, evaluate_in_slices, slice_stream,
     try_continue,
 };
 use crate::unnest::stream_unnest;
@@ -172,11 +172,15 @@ fn run_operator(
         }
         Plan::Project { columns: outputs, .. } => {
             let columns = inputs[0].get_column_ids();
-            inputs[0].stream(context, &translate_filters(filters, outputs), &mut |chunk| {
-                evaluate_in_slices(outputs, &columns, &chunk, context, &mut |_, values| {
-                    sink(values)
-                })
-            })
+            inputs[0].stream_long_chunks(
+                context,
+                &translate_filters(filters, outputs),
+                &mut |chunk| {
+                    evaluate_in_slices(outputs, &columns, &chunk, context, &mut |_, values| {
+                        sink(values)
+                    })
+                },
+            )
         }
         Plan::Join(join) => {
             if let [Input::Plan(_), Input::Plan(_)] = inputs
@@ -261,14 +265,11 @@ fn stream_filter(
     match input {
         Input::Plan(Plan::Window(window)) => {
             let input = Input::Plan(&window.input);
-            stream_window(window, input, Some(predicate), context, &mut |rows| match rows.row_count
-                <= 2 * CHUNK_ROW_COUNT
-            {
-                true => filter_chunk(rows),
-                false => emit_chunks(&rows, context, &mut filter_chunk),
+            stream_window(window, input, Some(predicate), context, &mut |rows| {
+                emit_long_chunks(rows, context, &mut filter_chunk)
             })
         }
-        _ => input.stream(context, filters, &mut filter_chunk),
+        _ => input.stream_long_chunks(context, filters, &mut filter_chunk),
     }
 }
 

@@ -73,6 +73,16 @@ impl Input<'_> {
         })
     }
 
+    /// As [`Self::stream`], through [`emit_long_chunks`].
+    pub fn stream_long_chunks(
+        self,
+        context: &LocalContext,
+        filters: &[RuntimeFilter],
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        self.stream_batches(context, filters, &mut |rows| emit_long_chunks(rows, context, sink))
+    }
+
     /// As [`Self::stream`], but does not cut materialized rows into chunks.
     pub fn stream_batches(
         self,
@@ -91,6 +101,19 @@ impl Input<'_> {
 
 pub(crate) fn emit_batch(batch: Batch, sink: &mut Sink<'_>) -> Result<Flow> {
     if batch.is_empty() { Ok(Flow::Continue(())) } else { sink(batch) }
+}
+
+/// Does not cut a `batch` of a few chunks, such as all rows of one time, because that copies it.
+pub(crate) fn emit_long_chunks(
+    batch: Batch,
+    context: &LocalContext,
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    if batch.row_count <= 4 * CHUNK_ROW_COUNT {
+        sink(batch)
+    } else {
+        emit_chunks(&batch, context, sink)
+    }
 }
 
 pub(crate) fn emit_chunks(

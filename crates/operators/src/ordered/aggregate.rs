@@ -9,7 +9,8 @@ use cutwise_types::{Batch, Column, Result};
 
 use super::distinct_count::estimate_distinct_count;
 use super::{
-    Attempt, BoxedCursor, Cursor, Outcome, Source, StateMemory, find_time_column, get_times,
+    Attempt, BoxedCursor, Cursor, EncodedKey, Outcome, ReadOptions, Source, StateMemory,
+    find_time_column, get_times,
 };
 use crate::LocalContext;
 use crate::aggregate::{GroupStates, filter_groups};
@@ -140,6 +141,8 @@ struct OrderedAggregate<'a> {
     context: &'a LocalContext,
     input: BoxedCursor<'a>,
     columns: Vec<ColumnId>,
+    /// The group key that has ids, with its index in the output.
+    encoded_key: Option<EncodedKey>,
     /// The keys other than the bucket.
     keys: KeyTable,
     /// For each of `keys`, the number of its latest group. The first group has number one.
@@ -167,11 +170,26 @@ impl<'a> OrderedAggregate<'a> {
         filters: &[RuntimeFilter],
         context: &'a LocalContext,
     ) -> Attempt<Self> {
+        let keys = aggregate.group_by.iter().map(|(_, key)| key);
+        let arguments = aggregate.calls.iter().flat_map(|(_, call)| call.list_expressions());
+        let exprs = Vec::from_iter(keys.clone().chain(arguments));
+        let (key, encoded_key) = (keys.enumerate().filter(|(index, _)| *index != time_index))
+            .find_map(|(index, key)| {
+                let key = EncodedKey::new(key, &exprs, &aggregate.input, &source, context)?;
+                Some((key.clone(), EncodedKey { index, ..key }))
+            })
+            .unzip();
+        let filters = translate_filters(filters, &aggregate.group_by);
         Ok(Self {
             aggregate,
             time_index,
             context,
-            input: source.open_cursor(translate_filters(filters, &aggregate.group_by))?,
+            input: source.open_with_options(ReadOptions {
+                filters,
+                key,
+                prefers_whole_times: false,
+            })?,
+            encoded_key,
             columns: aggregate.input.get_column_ids(),
             keys: KeyTable::new(aggregate.group_by.len() - 1),
             latest_groups: Vec::new(),
@@ -290,7 +308,7 @@ impl<'a> OrderedAggregate<'a> {
         }
         (self.groups.start, self.bucket.1) = (self.groups.end, self.groups.end);
         (self.row_count, self.key_bytes) = (0, 0);
-        Ok(Some(output))
+        Ok(Some(self.encoded_key.iter().fold(output, |output, key| key.restore_keys(output))))
     }
 
     /// Returns a row of `keys` that starts a bucket, if the buckets before it should be output.

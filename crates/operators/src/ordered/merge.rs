@@ -7,7 +7,7 @@ use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, ColumnData, find_set_indexes};
 
 use super::splice::{Piece, splice_rows};
-use super::{Attempt, Interruption, StateMemory, TextInterner};
+use super::{Attempt, Interruption, StateMemory, TextInterner, get_times};
 use crate::LocalContext;
 use crate::stream::CHUNK_ROW_COUNT;
 
@@ -18,6 +18,8 @@ const MIN_ROWS_PER_SEARCH: usize = 8;
 pub(crate) struct RunMerger<'a> {
     context: &'a LocalContext,
     time_index: usize,
+    /// Whether the released rows of one time stay in one batch.
+    pub prefers_whole_times: bool,
     runs: Vec<Run>,
     null_rows: Vec<Run>,
     /// One for each column.
@@ -38,10 +40,11 @@ struct Run {
 }
 
 impl<'a> RunMerger<'a> {
-    pub fn new(time_index: usize, context: &'a LocalContext) -> Self {
+    pub fn new(time_index: usize, prefers_whole_times: bool, context: &'a LocalContext) -> Self {
         Self {
             context,
             time_index,
+            prefers_whole_times,
             runs: Vec::new(),
             null_rows: Vec::new(),
             interners: Vec::new(),
@@ -129,9 +132,15 @@ impl<'a> RunMerger<'a> {
 
     fn queue_rows(&mut self, rows: &Batch) {
         let length = self.context.resources.limits.batch_row_count.min(4 * CHUNK_ROW_COUNT);
-        let starts = (0..rows.row_count).step_by(length);
-        self.output
-            .extend(starts.map(|start| rows.slice(start..rows.row_count.min(start + length))));
+        let times = get_times(&rows.columns[self.time_index]).ok().flatten();
+        let mut start = 0;
+        while start < rows.row_count {
+            let mut end = rows.row_count.min(start + length);
+            if let Some(times) = times.filter(|_| self.prefers_whole_times) {
+                end += count_until(&times[end..], times[end - 1]);
+            }
+            self.output.push_back(rows.slice(std::mem::replace(&mut start, end)..end));
+        }
     }
 
     /// An earlier dictionary of an interner is a prefix of its current one.

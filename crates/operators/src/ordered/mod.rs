@@ -10,6 +10,7 @@
 
 mod aggregate;
 mod distinct_count;
+mod encoded_key;
 mod merge;
 mod source;
 mod splice;
@@ -21,9 +22,11 @@ pub(crate) use aggregate::{aggregate_in_order, find_aggregate_source};
 pub(crate) use cutwise_algebra::find_time_column;
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, ColumnData, Error, Result};
+pub(crate) use encoded_key::EncodedKey;
 pub(crate) use merge::{RunMerger, count_until, is_ascending};
 pub(crate) use source::{
-    OrderSummary, Source, collect_state, is_repeatable, map_rows, open_rows, project_rows,
+    OrderSummary, ReadOptions, Source, collect_state, encode_rows, is_repeatable, map_rows,
+    open_rows, project_rows,
 };
 pub(crate) use splice::remove_rows;
 pub use streaming::{estimate_streamed_row_count, streams_in_time_order};

@@ -8,8 +8,8 @@ use cutwise_types::{Batch, ColumnData};
 
 use super::merge::sort_by_time;
 use super::{
-    Attempt, BoxedCursor, Cursor, RunMerger, StateMemory, find_aggregate_source, find_time_column,
-    get_times, is_ascending,
+    Attempt, BoxedCursor, Cursor, EncodedKey, RunMerger, StateMemory, find_aggregate_source,
+    find_time_column, get_times, is_ascending,
 };
 use crate::LocalContext;
 use crate::join::{estimate_row_count, find_join_source};
@@ -23,12 +23,24 @@ const ROWS_PER_SORTED_ROW: u64 = 4;
 /// Sorting this many rows is always cheap.
 const CHEAPLY_SORTED_ROW_COUNT: u64 = 4 * CHUNK_ROW_COUNT as u64;
 
-type Opener<'a> = Box<dyn FnOnce(Vec<RuntimeFilter>) -> Attempt<BoxedCursor<'a>> + 'a>;
+type Opener<'a> = Box<dyn FnOnce(ReadOptions) -> Attempt<BoxedCursor<'a>> + 'a>;
+
+#[derive(Default)]
+pub(crate) struct ReadOptions {
+    /// The cursor may leave out rows that fail one of these.
+    pub filters: Vec<RuntimeFilter>,
+    /// The cursor outputs ids in this column.
+    pub key: Option<EncodedKey>,
+    /// Whether the reader would otherwise copy rows, so that one batch has all of a time.
+    pub prefers_whole_times: bool,
+}
 
 /// Rows that can be read in time order. Nothing is computed until it is opened.
 pub(crate) struct Source<'a> {
     pub time_index: usize,
     pub summary: OrderSummary,
+    /// Whether an [`EncodedKey`] probably comes from dictionary codes.
+    pub reads_codes: bool,
     opener: Opener<'a>,
 }
 
@@ -85,12 +97,25 @@ impl<'a> Source<'a> {
         summary: OrderSummary,
         open: impl FnOnce(Vec<RuntimeFilter>) -> Attempt<BoxedCursor<'a>> + 'a,
     ) -> Self {
-        Self { time_index, summary, opener: Box::new(open) }
+        let open = |options: ReadOptions| Ok(encode_rows(open(options.filters)?, options.key));
+        Self { reads_codes: false, ..Self::with_options(time_index, summary, open) }
+    }
+
+    pub fn with_options(
+        time_index: usize,
+        summary: OrderSummary,
+        open: impl FnOnce(ReadOptions) -> Attempt<BoxedCursor<'a>> + 'a,
+    ) -> Self {
+        Self { time_index, summary, reads_codes: true, opener: Box::new(open) }
     }
 
     /// The cursor may leave out rows that fail one of `filters`.
     pub fn open_cursor(self, filters: Vec<RuntimeFilter>) -> Attempt<BoxedCursor<'a>> {
-        (self.opener)(filters)
+        self.open_with_options(ReadOptions { filters, ..ReadOptions::default() })
+    }
+
+    pub fn open_with_options(self, options: ReadOptions) -> Attempt<BoxedCursor<'a>> {
+        (self.opener)(options)
     }
 
     /// Returns `None` unless `input` is large, and cheap to read in the order of `time`.
@@ -188,7 +213,9 @@ impl<'a> Source<'a> {
             summary.may_have_nulls |= part.may_have_nulls;
         }
         summary.sample_times.sort();
-        Some(Self::new(time_index, summary, move |filters| {
+        let reads_codes = sources.iter().flatten().any(|source| source.reads_codes);
+        let source = Self::with_options(time_index, summary, move |options| {
+            let ReadOptions { filters, key, prefers_whole_times } = options;
             let mut branches = Vec::new();
             for (source, input) in sources.into_iter().zip(inputs) {
                 let fields = input.get_fields().into_iter().map(|field| field.to_expr());
@@ -197,20 +224,25 @@ impl<'a> Source<'a> {
                     &Vec::from_iter(union.get_column_ids().into_iter().zip(fields)),
                 );
                 let cursor = match source {
-                    Some(source) => source.open_cursor(filters)?,
-                    None => open_rows(
-                        collect_state(Input::Plan(input), &filters, context)?,
-                        time_index,
-                    )?,
+                    Some(source) => source.open_with_options(ReadOptions {
+                        filters,
+                        key: key.clone(),
+                        prefers_whole_times,
+                    })?,
+                    None => {
+                        let rows = collect_state(Input::Plan(input), &filters, context)?;
+                        encode_rows(open_rows(rows, time_index)?, key.clone())
+                    }
                 };
                 branches.push((cursor, i64::MIN));
             }
             Ok(Box::new(UnionCursor {
                 branches,
                 time_index,
-                merger: RunMerger::new(time_index, context),
+                merger: RunMerger::new(time_index, prefers_whole_times, context),
             }))
-        }))
+        });
+        Some(Self { reads_codes, ..source })
     }
 }
 
@@ -349,6 +381,13 @@ pub(crate) fn map_rows<'a>(
     map: impl FnMut(Batch, &mut Sink<'_>) -> cutwise_types::Result<Flow> + 'a,
 ) -> BoxedCursor<'a> {
     Box::new(MappedRows { input, map, time_index: Some(time_index), output: Vec::new() })
+}
+
+/// Replaces the values of `key` by their ids.
+pub(crate) fn encode_rows(input: BoxedCursor<'_>, key: Option<EncodedKey>) -> BoxedCursor<'_> {
+    let Some(key) = key else { return input };
+    let map = move |rows, sink: &mut Sink<'_>| sink(key.encode_keys(rows));
+    Box::new(MappedRows { input, map, time_index: None, output: Vec::new() })
 }
 
 /// Computes `outputs` from the `columns` of `input`.

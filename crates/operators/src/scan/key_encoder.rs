@@ -62,6 +62,10 @@ impl KeyEncoder {
         if let StoredKey::Single(column) = self.key { Some(column) } else { None }
     }
 
+    pub fn set_encoded_column(&mut self, column: ColumnId) {
+        self.key = StoredKey::Single(column);
+    }
+
     /// Returns the columns to scan for [`Self::list_ids`], if this is the scan's encoder `index`.
     pub fn list_scanned_columns(&self, index: u32) -> Vec<ColumnId> {
         match &self.key {

@@ -5,17 +5,20 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::mem::replace;
 
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{BLOCK_ROW_COUNT, DistinctSketch, Part, PartRows, Zone};
-use cutwise_types::{Batch, Result};
+use cutwise_types::{Batch, DataType, Result};
 
+use super::key_encoder::FIRST_ENCODED_COLUMN;
 use super::key_lookup::KeyLookup;
 use super::part_scanner::{OpenPart, PartScan, ScanState, get_segment};
-use super::{ScanPipeline, list_columns};
+use super::{KeyIds, ScanPipeline, list_columns};
 use crate::LocalContext;
 use crate::ordered::{
-    Attempt, Cursor, OrderSummary, RunMerger, Source, find_time_column, project_rows,
+    Attempt, Cursor, EncodedKey, OrderSummary, ReadOptions, RunMerger, Source, encode_rows,
+    find_time_column, project_rows,
 };
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
 
@@ -50,9 +53,16 @@ impl<'a> ScanPipeline<'a> {
         let summary = summarize_order(&scan, parts, time)
             .ok()?
             .map_times(&self.outputs[time_index].1, time)?;
-        Some(Source::new(time_index, summary, move |filters| {
-            let Self { conjuncts, outputs, .. } = self;
+        Some(Source::with_options(time_index, summary, move |options| {
+            let Self { conjuncts, mut outputs, .. } = self;
+            let ReadOptions { filters, mut key, prefers_whole_times } = options;
             let filters = translate_filters(&filters, &outputs);
+            let stored_key = key.as_ref().and_then(|key| outputs[key.index].1.as_column());
+            let stored_key = stored_key.filter(|&id| id != super::ROW_ID_COLUMN).and_then(|id| {
+                let EncodedKey { index, ids } = key.take()?;
+                outputs[index].1 = Expr::column(ColumnId(FIRST_ENCODED_COLUMN), DataType::BigInt);
+                Some((id, ids))
+            });
             let scan = PartScan {
                 conjuncts: &Vec::from_iter(&conjuncts),
                 filters: &filters,
@@ -81,9 +91,10 @@ impl<'a> ScanPipeline<'a> {
                 state: ScanState::new(&[]),
                 open_parts: BTreeMap::new(),
                 unreported_row_count: 0,
-                merger: RunMerger::new(time_index, context),
+                stored_key,
+                merger: RunMerger::new(time_index, prefers_whole_times, context),
             };
-            Ok(project_rows(Box::new(scan), outputs, columns, context))
+            Ok(encode_rows(project_rows(Box::new(scan), outputs, columns, context), key))
         }))
     }
 
@@ -194,6 +205,8 @@ struct OrderedScan<'a> {
     /// For the last few parts that were read.
     open_parts: BTreeMap<usize, OpenPart<'a>>,
     unreported_row_count: usize,
+    /// The column that is read as ids.
+    stored_key: Option<(ColumnId, KeyIds)>,
     merger: RunMerger<'a>,
 }
 
@@ -217,7 +230,10 @@ impl OrderedScan<'_> {
             columns: &self.columns,
             context: self.context,
         };
-        let rows = scan.read_block(&mut open_part, block.index, &mut self.state)?;
+        let encoders = self.stored_key.as_ref().map_or(&[][..], |(id, ids)| ids.prepare_scan(*id));
+        let mut state = replace(&mut self.state, ScanState::new(&[])).replace_encoders(encoders);
+        let rows = scan.read_block(&mut open_part, block.index, &mut state)?;
+        self.state = state.replace_encoders(&[]);
         if self.open_parts.len() == MAX_OPEN_PART_COUNT {
             self.open_parts.pop_first();
         }
@@ -244,10 +260,13 @@ impl Cursor for OrderedScan<'_> {
                 last_min_time = block.min_time;
             }
             match self.blocks.last() {
-                // Consumers prefer all rows of a time in one batch, unless they fill several.
-                Some(block) => self
-                    .merger
-                    .release_until(block.min_time - i64::from(last_min_time < block.min_time))?,
+                // Any consumer prefers all rows of a time in one batch, unless they fill several.
+                Some(block) => {
+                    let waits_for_time =
+                        self.merger.prefers_whole_times || last_min_time < block.min_time;
+                    self.merger
+                        .release_until(block.min_time.saturating_sub(waits_for_time.into()))?
+                }
                 None if self.merger.is_empty() => return Ok(None),
                 None => self.merger.release_all()?,
             }

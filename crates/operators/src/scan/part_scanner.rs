@@ -63,6 +63,10 @@ impl<'a> ScanState<'a> {
         self.get_encoder(id).and_then(|encoder| encoder.borrow().get_encoded_column()).unwrap_or(id)
     }
 
+    pub fn replace_encoders(self, encoders: &[RefCell<KeyEncoder>]) -> ScanState<'_> {
+        ScanState { dictionaries: self.dictionaries, code_filters: self.code_filters, encoders }
+    }
+
     /// Returns the encoder that outputs column `id`, if there is one.
     fn get_encoder(&self, id: ColumnId) -> Option<&'a RefCell<KeyEncoder>> {
         self.encoders.get(id.0.checked_sub(FIRST_ENCODED_COLUMN)? as usize)

@@ -15,8 +15,9 @@ use cutwise_types::{Batch, Column, ColumnData, Result};
 use super::probe::{Pairs, Prober};
 use super::{HashJoin, Side};
 use crate::ordered::{
-    Attempt, Cursor, Interruption, Outcome, Source, TimeGroups, collect_state, find_time_column,
-    get_times, is_ascending, is_repeatable, open_rows, require,
+    Attempt, Cursor, EncodedKey, Interruption, Outcome, ReadOptions, Source, TimeGroups,
+    collect_state, encode_rows, find_time_column, get_times, is_ascending, is_repeatable,
+    open_rows, require,
 };
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, Threshold};
@@ -25,6 +26,9 @@ use crate::stream::{Flow, Input, Sink};
 /// An input with up to this many times the least ordered rows is collected, and its keys filter the
 /// other. On equal times, a hash join is then as fast.
 const SMALL_INPUT_FACTOR: u64 = 4;
+/// An input of a band that has no order is sorted if the other has this many rows for each of its own.
+const ROWS_PER_SORTED_ROW: u64 = 4;
+const MAX_SORTED_ROW_COUNT: u64 = 1 << 22;
 
 /// `value`, over the build side, is at most or at least `bound`, over the probe side.
 #[derive(Clone, Copy)]
@@ -79,9 +83,17 @@ pub(super) fn join_in_order(
         };
         let find_input = |side: Side, time| {
             let index = columns[side as usize].iter().position(|&id| id == time)?;
+            let [count, other_count] =
+                [side, side.get_opposite()].map(|side| estimates[side as usize]);
             let source = (!is_small[side as usize])
                 .then(|| Source::find_large(inputs[side as usize], time, context));
-            Some((index, source.map_or(Some(None), |source| source.map(Some))?))
+            let is_inequality = band.keys.len() == join.keys.len();
+            let is_sortable = is_inequality
+                && count <= MAX_SORTED_ROW_COUNT.min(other_count / ROWS_PER_SORTED_ROW);
+            match source {
+                Some(None) if !is_sortable => None,
+                source => Some((index, source.flatten())),
+            }
         };
         let (Some(build), Some(probe)) =
             (find_input(sides[0], build_time), find_input(sides[1], probe_time))
@@ -166,6 +178,33 @@ struct BandJoin<'a> {
     probe_time_index: usize,
     buffer: BuildBuffer<'a>,
     prober: Prober<'a>,
+    /// The output columns that have ids.
+    encoded_outputs: Vec<EncodedKey>,
+}
+
+/// Returns the build side's and the probe side's column of a key of `band` that both read as ids.
+fn choose_encoded_keys(
+    HashJoin { join, context, .. }: HashJoin<'_>,
+    band: &Band<'_>,
+    ordered: &[OrderedInput<'_>; 2],
+) -> Option<[EncodedKey; 2]> {
+    let keys = join.keys.iter().flat_map(|key| [&key.left, &key.right]);
+    let exprs = Vec::from_iter(keys.chain(&join.residual));
+    let sides = [band.build_side, band.build_side.get_opposite()].map(|side| side as usize);
+    band.keys.iter().find_map(|key| {
+        let [build, probe] =
+            sides.map(|side| ([&key.left, &key.right][side], [&join.left, &join.right][side]));
+        let indexes = [
+            EncodedKey::find_index(build.0, &exprs, build.1)?,
+            EncodedKey::find_index(probe.0, &exprs, probe.1)?,
+        ];
+        let keys =
+            [build, probe].into_iter().zip(ordered).filter_map(|((key, input), (_, source))| {
+                Some(EncodedKey::new(key, &exprs, input, source.as_ref()?, context))
+            });
+        let EncodedKey { ids, .. } = keys.collect::<Option<Vec<_>>>()?.pop()?;
+        Some(indexes.map(|index| EncodedKey { index, ids: ids.clone() }))
+    })
 }
 
 impl<'a> BandJoin<'a> {
@@ -198,10 +237,23 @@ impl<'a> BandJoin<'a> {
             key.expr.as_column().map(|id| RuntimeFilter::from_threshold(id, threshold.clone())),
         );
         let probe_time_index = ordered[1].0;
+        let keys = choose_encoded_keys(hash_join, band, &ordered)
+            .map_or([None, None], |keys| keys.map(Some));
+        let encoded_outputs =
+            sides.into_iter().zip(keys.clone()).filter_map(|(side, key)| match side {
+                Side::Left => key,
+                Side::Right => key
+                    .filter(|_| join.kind.outputs_right_columns())
+                    .map(|key| EncodedKey { index: columns[0].len() + key.index, ..key }),
+            });
+        let encoded_outputs = encoded_outputs.collect();
         let mut cursors = Vec::new();
-        for (((_, source), collected), filters) in ordered.into_iter().zip(collected).zip(filters) {
-            cursors.extend(collected);
-            cursors.extend(source.map(|source| source.open_cursor(filters)).transpose()?);
+        for ((((_, source), collected), filters), key) in
+            ordered.into_iter().zip(collected).zip(filters).zip(keys)
+        {
+            cursors.extend(collected.map(|rows| encode_rows(rows, key.clone())));
+            let options = ReadOptions { filters, key, prefers_whole_times: true };
+            cursors.extend(source.map(|source| source.open_with_options(options)).transpose()?);
         }
         let probe = TimeGroups::new(cursors.remove(1), probe_time_index, context);
         let buffer = BuildBuffer::new(cursors.remove(0), threshold, band, hash_join);
@@ -212,6 +264,7 @@ impl<'a> BandJoin<'a> {
             probe_time_index,
             prober: Prober::new(&band.remainder, band.build_side, &buffer.rows, columns, context),
             buffer,
+            encoded_outputs,
         })
     }
 
@@ -219,6 +272,9 @@ impl<'a> BandJoin<'a> {
         let Self { band, hash_join: HashJoin { columns, context, .. }, .. } = *self;
         let probe_side = band.build_side.get_opposite();
         let probe_columns = &columns[probe_side as usize];
+        let encoded_outputs = std::mem::take(&mut self.encoded_outputs);
+        let sink =
+            &mut |rows| sink(encoded_outputs.iter().fold(rows, |rows, key| key.restore_keys(rows)));
         while let Some(rows) = self.probe.read_rows()? {
             let Some(times) = get_times(&rows.columns[self.probe_time_index])? else {
                 return Ok(self.prober.probe_pairs(&rows, Pairs::default(), sink)?);

@@ -165,7 +165,8 @@ impl Delay {
         let positions = self.positions.as_mut_slice();
         Some(map_slice(keys, move |key| {
             let position = positions[key as usize];
-            positions[key as usize] = if position + 1 == length { 0 } else { position + 1 };
+            positions[key as usize] =
+                std::hint::select_unpredictable(position + 1 == length, 0, position + 1);
             key * length + position
         }))
     }

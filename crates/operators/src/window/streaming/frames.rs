@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 use std::ops::{AddAssign, SubAssign};
 
 use cutwise_algebra::{AggregateCall, AggregateFunction};
@@ -57,12 +58,24 @@ struct Additions<'a> {
     ring_length: usize,
 }
 
+trait Addend: Copy + Default + Ord + AddAssign + SubAssign {
+    /// Marks the entry of a ring that has no value. The limits on the sums exclude it as a value.
+    const SKIPPED: Self;
+}
+
+impl Addend for i64 {
+    const SKIPPED: Self = Self::MIN;
+}
+
+impl Addend for i128 {
+    const SKIPPED: Self = Self::MIN;
+}
+
 #[derive(Default)]
 struct Frames<T> {
     /// The sum and the number of each partition's values in the frame.
     totals: Vec<(T, i64)>,
-    /// Each entry has a value, and one unless it is skipped.
-    rings: Vec<(T, i64)>,
+    rings: Vec<T>,
     /// The next entry of each partition's ring.
     positions: Vec<u32>,
     queues: Vec<VecDeque<(i64, T)>>,
@@ -263,7 +276,7 @@ fn restore_float(word: i64) -> f64 {
     f64::from_bits(word as u64)
 }
 
-impl<T: Copy + Default + Ord + AddAssign + SubAssign> Frames<T> {
+impl<T: Addend> Frames<T> {
     fn estimate_bytes(&self, key_count: usize, ring_length: usize) -> usize {
         key_count * ((1 + ring_length) * size_of::<(T, i64)>() + size_of::<VecDeque<(i64, T)>>())
             + (self.queue_capacity + self.unmeasured_row_count) * size_of::<(i64, T)>()
@@ -313,14 +326,20 @@ impl<T: Copy + Default + Ord + AddAssign + SubAssign> Frames<T> {
             }
         } else if length > 0 {
             self.positions.resize(additions.key_count, 0);
-            self.rings.resize(additions.key_count * length, Default::default());
+            self.rings.resize(additions.key_count * length, T::SKIPPED);
             let (positions, rings) = (self.positions.as_mut_slice(), self.rings.as_mut_slice());
             for (key, row) in rows {
                 let position = positions[key] as usize;
-                positions[key] = if position + 1 == length { 0 } else { position as u32 + 1 };
-                let removed =
-                    std::mem::replace(&mut rings[key * length + position], (*row.0, *row.1));
-                add_row(key, row, removed);
+                positions[key] =
+                    select_unpredictable(position + 1 == length, 0, position as u32 + 1);
+                let entry = select_unpredictable(*row.1 > 0, *row.0, T::SKIPPED);
+                let removed = std::mem::replace(&mut rings[key * length + position], entry);
+                let has_value = removed != T::SKIPPED;
+                add_row(
+                    key,
+                    row,
+                    (select_unpredictable(has_value, removed, T::default()), has_value.into()),
+                );
             }
         } else {
             rows.for_each(|(key, row)| add_row(key, row, Default::default()));
@@ -337,7 +356,7 @@ impl<T: Copy + Default + Ord + AddAssign + SubAssign> Frames<T> {
             let Some((coordinates, starts)) = additions.bounds else {
                 let (minimum, count) = &mut self.totals[key as usize];
                 let is_better = has_value & ((*count == 0) | (value < *minimum));
-                *minimum = std::hint::select_unpredictable(is_better, value, *minimum);
+                *minimum = select_unpredictable(is_better, value, *minimum);
                 *count += i64::from(has_value);
                 return (*minimum, *count == 0);
             };

@@ -13,9 +13,9 @@ mod ties;
 use std::sync::Arc;
 
 use call::{StreamingCall, WindowRows};
-use cutwise_algebra::{Window, WindowCall, WindowFunction};
+use cutwise_algebra::{Plan, Window, WindowCall, WindowFunction, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_types::simd::map_slice;
+use cutwise_types::simd::{map_slice, test_any};
 use cutwise_types::{Batch, Result, find_set_indexes};
 use delay::Delay;
 use ties::TieBreaker;
@@ -23,7 +23,8 @@ use ties::TieBreaker;
 use crate::LocalContext;
 use crate::keys::KeyTable;
 use crate::ordered::{
-    Attempt, Cursor, Outcome, Source, StateMemory, TimeGroups, get_times, skip_emitted_rows,
+    Attempt, Cursor, EncodedKey, Outcome, ReadOptions, Source, StateMemory, TimeGroups, get_times,
+    skip_emitted_rows,
 };
 use crate::relation::evaluate_all;
 use crate::stream::{Flow, Input, Sink};
@@ -115,6 +116,8 @@ struct StreamingWindow<'a> {
     columns: Vec<ColumnId>,
     time_index: usize,
     input: TimeGroups<'a>,
+    /// The partition key that has ids until the output.
+    encoded_key: Option<EncodedKey>,
     partitions: KeyTable,
     ties: TieBreaker<'a>,
     /// The rows of each partition so far, if anything reads them.
@@ -122,8 +125,8 @@ struct StreamingWindow<'a> {
     calls: Vec<StreamingCall<'a>>,
     /// The most following rows that a call reads.
     lookahead: usize,
-    /// One for each input column, unless `lookahead` is zero.
-    column_delays: Vec<Delay>,
+    /// One for each input column, unless `lookahead` is zero. A partition's key is constant, and has none.
+    column_delays: Vec<Option<Delay>>,
     /// The rounds of padding that are still due, once the input has ended.
     padding_count: Option<usize>,
     last_time: Option<i64>,
@@ -140,18 +143,33 @@ impl<'a> StreamingWindow<'a> {
         let lookahead = calls.iter().map(StreamingCall::get_lookahead).max().unwrap_or(0);
         calls.iter_mut().for_each(|call| call.set_lookahead(lookahead));
         let (columns, time_index) = (window.input.get_column_ids(), source.time_index);
-        let delayed_count = if lookahead > 0 { columns.len() } else { 0 };
+        let fields = window.input.get_fields().into_iter().filter(|_| lookahead > 0);
+        let column_delays = fields.map(|field| {
+            let is_constant = window.partition_by.contains(&field.to_expr())
+                && !has_distinguishable_equal_values(&field.data_type);
+            (!is_constant).then(|| Delay::new(lookahead))
+        });
+        let operator = Plan::Window(Box::new(window.clone()));
+        let exprs = operator.list_expressions();
+        let encoded_key = (window.partition_by.iter())
+            .find_map(|key| EncodedKey::new(key, &exprs, &window.input, &source, context));
+        let options = ReadOptions {
+            filters: Vec::new(),
+            key: encoded_key.clone(),
+            prefers_whole_times: true,
+        };
         Ok(Self {
             window,
             time_index,
-            input: TimeGroups::new(source.open_cursor(Vec::new())?, time_index, context),
+            input: TimeGroups::new(source.open_with_options(options)?, time_index, context),
+            encoded_key,
             partitions: KeyTable::new(window.partition_by.len()),
             ties: TieBreaker::new(window),
             row_counts: (lookahead > 0 || calls.iter().any(StreamingCall::reads_row_numbers))
                 .then(Vec::new),
             calls,
             lookahead,
-            column_delays: (0..delayed_count).map(|_| Delay::new(lookahead)).collect(),
+            column_delays: column_delays.collect(),
             columns,
             padding_count: None,
             last_time: None,
@@ -167,7 +185,8 @@ impl<'a> StreamingWindow<'a> {
         )?);
         let key_count = self.partitions.key_count();
         let call_bytes = self.calls.iter().map(|call| call.estimate_bytes(key_count));
-        let column_bytes = self.column_delays.iter().map(|delay| delay.estimate_bytes(key_count));
+        let column_bytes =
+            self.column_delays.iter().flatten().map(|delay| delay.estimate_bytes(key_count));
         let key_bytes = self.partitions.estimate_bytes() + 3 * size_of::<i64>() * key_count;
         self.memory
             .reserve_state(key_count, key_bytes + call_bytes.chain(column_bytes).sum::<usize>())?;
@@ -185,7 +204,13 @@ impl<'a> StreamingWindow<'a> {
             row_numbers: &row_numbers,
             peers: peers.as_ref(),
         };
-        compute_output(&mut self.calls, &mut self.column_delays, self.lookahead, &inputs)
+        compute_output(
+            rows.clone(),
+            &mut self.calls,
+            &mut self.column_delays,
+            self.lookahead,
+            &inputs,
+        )
     }
 
     /// Adds a row without values to each partition.
@@ -201,7 +226,16 @@ impl<'a> StreamingWindow<'a> {
             row_numbers: &row_numbers,
             peers: None,
         };
-        compute_output(&mut self.calls, &mut self.column_delays, self.lookahead, &inputs)
+        let mut padding = Batch::empty(self.columns.len()).take_or_null(&keys);
+        for (key, values) in
+            self.window.partition_by.iter().zip(self.partitions.build_keys().columns)
+        {
+            let index = self.columns.iter().position(|&id| key.as_column() == Some(id));
+            if let Some(index) = index.filter(|&index| self.column_delays[index].is_none()) {
+                padding.columns[index] = values;
+            }
+        }
+        compute_output(padding, &mut self.calls, &mut self.column_delays, self.lookahead, &inputs)
     }
 
     fn number_rows(&mut self, keys: &[u32]) -> Vec<i64> {
@@ -215,22 +249,24 @@ impl<'a> StreamingWindow<'a> {
     }
 }
 
+/// Delays `output`, the rows of `inputs` or their padding, and appends the results.
 fn compute_output(
+    mut output: Batch,
     calls: &mut [StreamingCall<'_>],
-    column_delays: &mut [Delay],
+    column_delays: &mut [Option<Delay>],
     lookahead: usize,
     inputs: &WindowRows<'_>,
 ) -> Attempt<Batch> {
-    let create_padding = || Batch::empty(inputs.columns.len()).take_or_null(inputs.keys);
-    let mut output = inputs.rows.map_or_else(create_padding, Batch::clone);
     for (column, delay) in output.columns.iter_mut().zip(column_delays) {
-        *column = Arc::new(delay.shift_values(inputs.keys, inputs.key_count, column));
+        if let Some(delay) = delay {
+            *column = Arc::new(delay.shift_values(inputs.keys, inputs.key_count, column));
+        }
     }
     let mut results =
         calls.iter_mut().map(|call| call.compute_results(inputs)).collect::<Attempt<Vec<_>>>()?;
     let first_number = lookahead as i64 + 1;
     let is_due = map_slice(inputs.row_numbers, move |number| number >= first_number);
-    if is_due.contains(&false) {
+    if test_any(&is_due, |is_due| !is_due) {
         let rows = find_set_indexes(&is_due);
         output = output.take(&rows);
         results = results.iter().map(|results| results.take(&rows)).collect();
@@ -260,7 +296,9 @@ impl Cursor for StreamingWindow<'_> {
                 },
             };
             if !output.is_empty() {
-                return Ok(Some(output));
+                return Ok(Some(
+                    self.encoded_key.iter().fold(output, |rows, key| key.restore_keys(rows)),
+                ));
             }
         }
     }

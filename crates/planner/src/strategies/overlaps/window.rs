@@ -120,7 +120,10 @@ fn list_tie_breakers(window: &Window, fields: &[Field]) -> Option<Vec<SortKey>> 
     let representations = representations.collect::<Option<Vec<_>>>()?;
     let mut keys = window.tie_breakers.clone();
     if !representations.is_empty() && window.observes_peer_order() {
-        keys.extend(fields.iter().map(|field| SortKey::ascending(field.to_expr())));
+        let values = fields.iter().map(Field::to_expr);
+        keys.extend(
+            values.filter(|value| !window.partition_by.contains(value)).map(SortKey::ascending),
+        );
         keys.extend(representations);
     }
     Some(keys)
