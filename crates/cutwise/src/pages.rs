@@ -16,6 +16,9 @@ const MAPPING_THRESHOLD_DIVISOR: usize = 128;
 pub fn configure_pages(memory_limit_bytes: usize) {
     // SAFETY: `mallopt` takes no pointers, and no other thread allocates yet.
     unsafe { libc::mallopt(libc::M_ARENA_MAX, MAX_ARENA_COUNT) };
+    // Each allocation of a column would first merge the fast bins, which takes a twentieth of a scan's time.
+    // SAFETY: as above.
+    unsafe { libc::mallopt(libc::M_MXFAST, 0) };
     if memory_limit_bytes <= MAX_LOW_LIMIT_BYTES {
         let threshold_bytes = (memory_limit_bytes / MAPPING_THRESHOLD_DIVISOR) as libc::c_int;
         // SAFETY: as above.

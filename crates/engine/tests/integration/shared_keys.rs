@@ -14,7 +14,7 @@ const COLUMNS: &str =
 const MAX_PLAN_COUNT: u64 = 40;
 
 /// `KEY` is a key column, and `TABLE` the table.
-const QUERIES: [&str; 12] = [
+const QUERIES: [&str; 15] = [
     "SELECT KEY, at, lag(at) OVER (PARTITION BY KEY ORDER BY at) FROM TABLE",
     "SELECT KEY, at, value, lag(value, 2, 7) OVER w, lead(amount, 3) OVER w FROM TABLE
      WINDOW w AS (PARTITION BY KEY ORDER BY at DESC NULLS LAST)",
@@ -23,6 +23,12 @@ const QUERIES: [&str; 12] = [
     "SELECT KEY, at, amount, count(*) OVER w, max(value) OVER w, lead(amount) OVER w FROM TABLE WINDOW w AS
      (PARTITION BY KEY, amount > 2 ORDER BY at NULLS FIRST RANGE BETWEEN '3 hours' PRECEDING AND '1 hour' FOLLOWING)",
     "SELECT KEY, at, amount, first_value(amount) OVER (PARTITION BY KEY ORDER BY at DESC, amount ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING) FROM TABLE",
+    "SELECT KEY, at, value, row_number() OVER w, rank() OVER w, sum(value) OVER w, min(value) OVER w FROM TABLE
+     WINDOW w AS (PARTITION BY KEY ORDER BY at)",
+    "SELECT KEY, at, amount, row_number() OVER w, sum(amount) FILTER (WHERE value = 1) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING),
+     count(value) OVER (w ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) FROM TABLE WINDOW w AS (PARTITION BY KEY ORDER BY at DESC)",
+    "SELECT KEY, at, avg(amount) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND '2 hours' PRECEDING),
+     max(amount) OVER (w ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM TABLE WINDOW w AS (PARTITION BY KEY, value > 0 ORDER BY at)",
     "SELECT KEY, at, count(*) FROM TABLE GROUP BY 1, 2 HAVING count(*) > 1",
     "SELECT KEY, date_trunc('day', at), max(value), sum(amount) FROM TABLE GROUP BY 1, 2",
     "SELECT KEY, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount::float8), count(*) FROM TABLE GROUP BY 1",

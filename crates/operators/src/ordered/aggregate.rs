@@ -9,12 +9,11 @@ use cutwise_types::{Batch, Column, Result};
 
 use super::distinct_count::estimate_distinct_count;
 use super::{
-    Attempt, BoxedCursor, Cursor, EncodedKey, Outcome, ReadOptions, Source, StateMemory,
-    find_time_column, get_times,
+    Attempt, BoxedCursor, Cursor, EncodedKey, KeyIndexes, Outcome, ReadOptions, Source,
+    StateMemory, find_time_column, get_times,
 };
 use crate::LocalContext;
 use crate::aggregate::{GroupStates, filter_groups};
-use crate::keys::KeyTable;
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
 use crate::scan::{ScanPipeline, may_join_on_codes};
@@ -22,8 +21,6 @@ use crate::stream::{CHUNK_ROW_COUNT, Flow, Input, Sink};
 
 /// A scan with more rows for each group is left to the partial aggregates of its segments.
 const MAX_SCANNED_ROWS_PER_GROUP: u64 = 12;
-/// Keys that have had no recent group are forgotten when the table is this large.
-const MIN_CLEARED_KEY_COUNT: usize = 1 << 16;
 /// After groups that had about one row each, an optional aggregate passes this many batches through.
 const BYPASSED_BATCH_COUNT: u32 = 31;
 
@@ -144,7 +141,7 @@ struct OrderedAggregate<'a> {
     /// The group key that has ids, with its index in the output.
     encoded_key: Option<EncodedKey>,
     /// The keys other than the bucket.
-    keys: KeyTable,
+    keys: KeyIndexes,
     /// For each of `keys`, the number of its latest group. The first group has number one.
     latest_groups: Vec<u64>,
     /// The time of the open bucket, and the number of its first group.
@@ -189,9 +186,9 @@ impl<'a> OrderedAggregate<'a> {
                 key,
                 prefers_whole_times: false,
             })?,
-            encoded_key,
             columns: aggregate.input.get_column_ids(),
-            keys: KeyTable::new(aggregate.group_by.len() - 1),
+            keys: KeyIndexes::new(aggregate.group_by.len() - 1, encoded_key.as_ref()),
+            encoded_key,
             latest_groups: Vec::new(),
             bucket: (None, 1),
             groups: 1..1,
@@ -302,8 +299,7 @@ impl<'a> OrderedAggregate<'a> {
         let states =
             std::mem::replace(&mut self.states, create_states(self.aggregate, self.context));
         output.columns.extend(states.finish(group_count)?);
-        if self.keys.key_count() > MIN_CLEARED_KEY_COUNT.max(4 * group_count) {
-            self.keys.clear();
+        if self.keys.clear_if_stale(group_count) {
             self.latest_groups.clear();
         }
         (self.groups.start, self.bucket.1) = (self.groups.end, self.groups.end);

@@ -35,6 +35,7 @@ fn estimate_column(plan: &Plan, id: ColumnId, context: &LocalContext) -> Option<
         Plan::Aggregate(aggregate) => estimate_output(&aggregate.input, &aggregate.group_by),
         Plan::UnionAll { inputs, .. } => (inputs.iter())
             .filter_map(|input| estimate_column(input, input.get_column_ids()[index], context))
+            .filter(|&count| count < u64::MAX)
             .max(),
         Plan::Reference { id, .. } => {
             let column = context.relations.get(id)?.batch.columns.get(index)?;

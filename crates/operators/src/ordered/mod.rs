@@ -22,7 +22,7 @@ pub(crate) use aggregate::{aggregate_in_order, find_aggregate_source};
 pub(crate) use cutwise_algebra::find_time_column;
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, ColumnData, Error, Result};
-pub(crate) use encoded_key::EncodedKey;
+pub(crate) use encoded_key::{EncodedKey, KeyIndexes};
 pub(crate) use merge::{RunMerger, count_until, is_ascending};
 pub(crate) use source::{
     OrderSummary, ReadOptions, Source, collect_state, encode_rows, is_repeatable, map_rows,

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use cutwise_expression::ColumnId;
-use cutwise_types::Batch;
+use cutwise_types::{Batch, ColumnData};
 
 use super::key_encoder::{KEY_BYTES, KeyEncoder, StoredKey};
 use crate::{LocalContext, Reservation};
@@ -36,6 +36,20 @@ impl KeyIds {
     pub fn encode_keys(&self, mut rows: Batch, index: usize) -> Batch {
         rows.columns[index] = Arc::new(self.0.0.borrow_mut().encode_column(&rows.columns[index]));
         rows
+    }
+
+    pub fn count_ids(&self) -> usize {
+        self.0.0.borrow().count_ids()
+    }
+
+    /// Returns the ids in the only column of `keys`, where NULL also gets one.
+    pub fn list_ids(&self, keys: &Batch) -> Vec<u32> {
+        let mut encoder = self.0.0.borrow_mut();
+        match keys.columns[0].data {
+            ColumnData::Integer(_) => encoder.list_ids(&keys.columns),
+            // Only NULLs lose that representation.
+            _ => encoder.map_values(&keys.columns[0]),
+        }
     }
 
     /// The inverse of [`Self::encode_keys`].

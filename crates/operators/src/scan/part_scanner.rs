@@ -64,7 +64,8 @@ impl<'a> ScanState<'a> {
     }
 
     pub fn replace_encoders(self, encoders: &[RefCell<KeyEncoder>]) -> ScanState<'_> {
-        ScanState { dictionaries: self.dictionaries, code_filters: self.code_filters, encoders }
+        let Self { dictionaries, code_filters, chains, .. } = self;
+        ScanState { dictionaries, code_filters, chains, encoders }
     }
 
     /// Returns the encoder that outputs column `id`, if there is one.

@@ -24,6 +24,8 @@ pub struct Fixture {
     pub observed_sizes: BTreeMap<u32, ObservedSize>,
     pub measured_scans: Vec<(FilteredScan, ScanSize)>,
     pub match_factors: MatchFactors,
+    /// If set, all holder indexes are built, and a neighbour has this share of the keys of each node.
+    pub shared_key_share: Option<f64>,
     pub time_budget: Duration,
     pub needs_explanation: bool,
     /// The planner is cancelled once it has checked this many times.
@@ -42,6 +44,7 @@ impl Fixture {
             observed_sizes: BTreeMap::new(),
             measured_scans: Vec::new(),
             match_factors: MatchFactors::default(),
+            shared_key_share: None,
             time_budget: Duration::from_secs(60),
             needs_explanation: true,
             remaining_check_count: Cell::new(usize::MAX),
@@ -119,8 +122,17 @@ impl Statistics for Fixture {
         0.0
     }
 
-    fn get_holders(&self, _: &KeySource, _: &KeySource) -> Option<HolderStatistics> {
-        None
+    fn get_holders(&self, source: &KeySource, _: &KeySource) -> Option<HolderStatistics> {
+        let (share, [key]) = (self.shared_key_share?, &source.keys[..]) else { return None };
+        let table = self.get_table(source.table)?;
+        let column = &table.columns[key.as_column()?.0 as usize];
+        (column.fragment_distinct_sum == column.distinct_count).then(|| HolderStatistics {
+            key_count: column.distinct_count,
+            transfer_count: (share * column.distinct_count as f64) as u64,
+            pair_count: self.graph.get_edges().len() as u64,
+            max_hop_count: 1,
+            widespread_key_count: 0,
+        })
     }
 }
 

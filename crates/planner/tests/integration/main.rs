@@ -8,4 +8,5 @@ mod golden;
 mod grid;
 mod query_generator;
 mod search;
+mod shared_keys;
 mod simulator;

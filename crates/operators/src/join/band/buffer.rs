@@ -14,9 +14,9 @@ use cutwise_types::{Batch, Column, Value};
 use super::{Band, evaluate_times, get_non_null_times};
 use crate::join::HashJoin;
 use crate::join::probe::Pairs;
-use crate::keys::{ABSENT, KeyTable};
+use crate::keys::ABSENT;
 use crate::ordered::{
-    Attempt, BoxedCursor, Interruption, StateMemory, count_until, get_times, require,
+    Attempt, BoxedCursor, Interruption, KeyIndexes, StateMemory, count_until, get_times, require,
 };
 use crate::relation::{evaluate_all, replace_nulls, take_indexes};
 use crate::runtime_filter::Threshold;
@@ -26,8 +26,6 @@ use crate::stream::CHUNK_ROW_COUNT;
 const MIN_ROUND_LENGTH: usize = 32;
 /// A join with more candidates is left to the hash join, which skips pairs and limits their time.
 const MAX_PAIRS_PER_ROW: usize = 32;
-/// Keys that have left the buffer are forgotten when the table is this large.
-const MIN_CLEARED_KEY_COUNT: usize = 1 << 16;
 
 pub(super) struct BuildBuffer<'a> {
     input: BoxedCursor<'a>,
@@ -35,7 +33,7 @@ pub(super) struct BuildBuffer<'a> {
     next: Option<(Batch, Arc<Column>)>,
     /// Lets the scan skip the blocks below the lower bounds.
     threshold: Threshold,
-    keys: KeyTable,
+    keys: KeyIndexes,
     /// The buffered rows, with their key ids and the values that the bounds apply to.
     pub rows: Batch,
     key_ids: Vec<u32>,
@@ -57,6 +55,7 @@ impl<'a> BuildBuffer<'a> {
     pub fn new(
         input: BoxedCursor<'a>,
         threshold: Threshold,
+        keys: KeyIndexes,
         band: &Band<'_>,
         hash_join: HashJoin<'a>,
     ) -> Self {
@@ -64,7 +63,7 @@ impl<'a> BuildBuffer<'a> {
             input,
             next: None,
             threshold,
-            keys: KeyTable::new(band.keys.len()),
+            keys,
             rows: Batch::empty(hash_join.columns[band.build_side as usize].len()),
             key_ids: Vec::new(),
             upper_values: Vec::new(),
@@ -113,8 +112,7 @@ impl<'a> BuildBuffer<'a> {
         self.key_ids.drain(..dropped_count);
         self.upper_values.drain(..dropped_count);
         self.lower_values.drain(..dropped_count.min(self.lower_values.len()));
-        if self.keys.key_count() > MIN_CLEARED_KEY_COUNT.max(4 * self.rows.row_count) {
-            self.keys.clear();
+        if self.keys.clear_if_stale(self.rows.row_count) {
             self.key_ids = self.keys.insert_keys(&evaluate_keys(&kept_rows)?);
         }
         let min_new_count =

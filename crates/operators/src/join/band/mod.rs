@@ -15,9 +15,9 @@ use cutwise_types::{Batch, Column, ColumnData, Result};
 use super::probe::{Pairs, Prober};
 use super::{HashJoin, Side};
 use crate::ordered::{
-    Attempt, Cursor, EncodedKey, Interruption, Outcome, ReadOptions, Source, TimeGroups,
-    collect_state, encode_rows, find_time_column, get_times, is_ascending, is_repeatable,
-    open_rows, require,
+    Attempt, Cursor, EncodedKey, Interruption, KeyIndexes, Outcome, ReadOptions, Source,
+    TimeGroups, collect_state, encode_rows, find_time_column, get_times, is_ascending,
+    is_repeatable, open_rows, require,
 };
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, Threshold};
@@ -247,6 +247,7 @@ impl<'a> BandJoin<'a> {
                     .map(|key| EncodedKey { index: columns[0].len() + key.index, ..key }),
             });
         let encoded_outputs = encoded_outputs.collect();
+        let key_indexes = KeyIndexes::new(band.keys.len(), keys[0].as_ref());
         let mut cursors = Vec::new();
         for ((((_, source), collected), filters), key) in
             ordered.into_iter().zip(collected).zip(filters).zip(keys)
@@ -256,7 +257,7 @@ impl<'a> BandJoin<'a> {
             cursors.extend(source.map(|source| source.open_with_options(options)).transpose()?);
         }
         let probe = TimeGroups::new(cursors.remove(1), probe_time_index, context);
-        let buffer = BuildBuffer::new(cursors.remove(0), threshold, band, hash_join);
+        let buffer = BuildBuffer::new(cursors.remove(0), threshold, key_indexes, band, hash_join);
         Ok(Self {
             band,
             hash_join,

@@ -21,10 +21,9 @@ use delay::Delay;
 use ties::TieBreaker;
 
 use crate::LocalContext;
-use crate::keys::KeyTable;
 use crate::ordered::{
-    Attempt, Cursor, EncodedKey, Outcome, ReadOptions, Source, StateMemory, TimeGroups, get_times,
-    skip_emitted_rows,
+    Attempt, Cursor, EncodedKey, KeyIndexes, Outcome, ReadOptions, Source, StateMemory, TimeGroups,
+    get_times, skip_emitted_rows,
 };
 use crate::relation::evaluate_all;
 use crate::stream::{Flow, Input, Sink};
@@ -118,7 +117,7 @@ struct StreamingWindow<'a> {
     input: TimeGroups<'a>,
     /// The partition key that has ids until the output.
     encoded_key: Option<EncodedKey>,
-    partitions: KeyTable,
+    partitions: KeyIndexes,
     ties: TieBreaker<'a>,
     /// The rows of each partition so far, if anything reads them.
     row_counts: Option<Vec<i64>>,
@@ -162,8 +161,8 @@ impl<'a> StreamingWindow<'a> {
             window,
             time_index,
             input: TimeGroups::new(source.open_with_options(options)?, time_index, context),
+            partitions: KeyIndexes::new(window.partition_by.len(), encoded_key.as_ref()),
             encoded_key,
-            partitions: KeyTable::new(window.partition_by.len()),
             ties: TieBreaker::new(window),
             row_counts: (lookahead > 0 || calls.iter().any(StreamingCall::reads_row_numbers))
                 .then(Vec::new),
@@ -178,7 +177,7 @@ impl<'a> StreamingWindow<'a> {
     }
 
     fn add_rows(&mut self, mut rows: Batch) -> Attempt<Batch> {
-        let mut keys = self.partitions.insert_keys(&evaluate_all(
+        let keys = self.partitions.insert_keys(&evaluate_all(
             &self.window.partition_by,
             &self.columns,
             &rows,
@@ -192,7 +191,7 @@ impl<'a> StreamingWindow<'a> {
             .reserve_state(key_count, key_bytes + call_bytes.chain(column_bytes).sum::<usize>())?;
         let time_column = rows.columns[self.time_index].clone();
         let times = get_times(&time_column)?;
-        let peers = self.ties.order_ties(&mut rows, &mut keys, key_count, times)?;
+        let peers = self.ties.order_ties(&mut rows, &keys, key_count, times)?;
         self.last_time = times.and_then(<[i64]>::last).copied();
         let row_numbers = self.number_rows(&keys);
         let inputs = WindowRows {

@@ -8,7 +8,6 @@ use cutwise_expression::{ColumnId, evaluate};
 use cutwise_types::simd::map_pairs;
 use cutwise_types::{Batch, ColumnData, Result, find_set_indexes};
 
-use crate::relation::take_indexes;
 use crate::sort::{SortColumn, mark_changes, sort_rows};
 
 /// For each row of a batch, the first and the last row that equals it in the window's `order_by`.
@@ -54,15 +53,20 @@ impl<'a> TieBreaker<'a> {
     pub fn order_ties(
         &mut self,
         rows: &mut Batch,
-        keys: &mut Vec<u32>,
+        keys: &[u32],
         key_count: usize,
         times: Option<&[i64]>,
     ) -> Result<Option<Peers>> {
-        let positions =
+        let mut positions =
             if self.is_needed { self.find_tied_rows(keys, key_count, times) } else { Vec::new() };
         if positions.is_empty() {
             return Ok(None);
         }
+        // In the order of the sort below, so that a row moves only among those that it ties with.
+        let inversion = if self.window.order_by[0].is_descending { u32::MAX } else { 0 };
+        positions.sort_by_key(|&row| {
+            (times.map(|times| times[row as usize]), keys[row as usize] ^ inversion)
+        });
         let tied_rows = rows.take(&positions);
         let sort_keys = self.window.order_by.iter().chain(&self.window.tie_breakers);
         let mut sort_columns = sort_keys
@@ -75,12 +79,12 @@ impl<'a> TieBreaker<'a> {
         if self.window.order_by[0].is_descending {
             order.reverse();
         }
-        let mut sources = Vec::from_iter(0..rows.row_count as u32);
-        for (&position, &index) in positions.iter().zip(&order) {
-            sources[position as usize] = positions[index as usize];
-        }
         if !order.is_sorted() {
-            (*rows, *keys) = (rows.take(&sources), take_indexes(keys, &sources));
+            let mut sources = Vec::from_iter(0..rows.row_count as u32);
+            for (&position, &index) in positions.iter().zip(&order) {
+                sources[position as usize] = positions[index as usize];
+            }
+            *rows = rows.take(&sources);
         }
         Ok(self.reads_peers.then(|| {
             let mut is_first = vec![false; order.len()];

@@ -9,6 +9,7 @@
 //! journal/shared-keys.md has the measurements.
 
 mod aggregate;
+mod carry;
 mod join;
 mod percentile;
 mod window;

@@ -1,17 +1,18 @@
-//! Computes a window with bounded frames for each row on its own node, which gets copies of the other
-//! holders' rows in those frames: its *halo*.
+//! Computes a window for each row on its own node. That gets copies of the other holders' rows up to the
+//! finite bounds of its frames: its *halo*.
 
 use std::rc::Rc;
 
 use cutwise_algebra::{
-    FrameBound, FrameUnit, JoinKind, Plan, SortKey, Window, WindowCall, WindowFunction,
-    build_representation_key, pass_fields,
+    AggregateCall, FrameBound, FrameUnit, JoinKind, Plan, SortKey, Window, WindowCall,
+    WindowFunction, build_representation_key, pass_fields,
 };
-use cutwise_expression::{Expr, Field, Function};
+use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::calendar::Infinity;
 use cutwise_types::{DataType, Value};
 use itertools::Itertools;
 
+use super::carry::{add_carries, list_carried_calls};
 use super::{
     KeyedRows, OVERLAP_SHARE, compare, create_extremum, create_key_join, is_promising_time,
     list_columns, select_rows, test_range,
@@ -20,6 +21,9 @@ use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::planner::Planner;
 use crate::strategies::window::keep_first_rows;
 
+/// The assumed share of a shared key's rows that are in a halo. A frame is usually short.
+const HALO_SHARE: f64 = OVERLAP_SHARE / 4.0;
+
 /// The rows that the calls of a window read, in the direction of ascending times.
 #[derive(Default)]
 struct Reach<'a> {
@@ -27,6 +31,33 @@ struct Reach<'a> {
     row_counts: [u64; 2],
     /// The times at the bounds of `RANGE` frames.
     bounds: Vec<&'a Expr>,
+    /// The calls that read all earlier rows, and those that read all later ones.
+    carried_calls: [Vec<(ColumnId, AggregateCall)>; 2],
+}
+
+/// Divides a node's rows of the shared partitions by whether another holder needs them.
+pub(super) struct Halo {
+    pub keys: Vec<Expr>,
+    /// Is never NULL.
+    pub time: Expr,
+    /// The least and the greatest time that the rows of a partition read.
+    pub edge_calls: [AggregateCall; 2],
+    /// The keys and those two results of each other holder.
+    pub ranges: Rc<PlanAlternative>,
+    pub shared_rows: Rc<PlanAlternative>,
+    /// Has the columns of `ranges`, and also the times of the nearest rows outside them.
+    wide_ranges: Rc<PlanAlternative>,
+}
+
+impl Halo {
+    /// A semijoin selects the rows that another holder needs, and an anti join the others.
+    pub fn select_rows(&self, planner: &Planner, kind: JoinKind) -> Rc<PlanAlternative> {
+        let edges = list_columns(&self.ranges).split_off(self.keys.len());
+        let residual = test_range(&self.time, &edges[0], &edges[1]);
+        let join = create_key_join(kind, &self.keys, &self.ranges, Some(residual));
+        let kept_share = if kind == JoinKind::Semi { HALO_SHARE } else { 1.0 };
+        select_rows(planner, &join, &self.shared_rows, &self.wide_ranges, kept_share)
+    }
 }
 
 /// Lists the ways to compute `window` without moving the rows of `input`.
@@ -41,12 +72,17 @@ pub fn apply_window_in_place(
     keyed_rows.iter().filter_map(|rows| apply_window(rows, window, order_key, &reach)).collect()
 }
 
-/// Returns `None` if a call reads unboundedly many rows.
+/// Returns `None` if a call needs neither a halo nor a carry, but all rows.
 fn compute_reach(window: &Window) -> Option<Reach<'_>> {
-    use WindowFunction::{Aggregate, FirstValue, Lag, LastValue, Lead, NthValue};
+    use WindowFunction::{Aggregate, FirstValue, Lag, LastValue, Lead, NthValue, Rank, RowNumber};
     let (key, mut reach, mut offsets) = (window.order_by.first()?, Reach::default(), Vec::new());
-    for (_, call) in &window.calls {
+    for (id, call) in &window.calls {
+        for (is_end, carried) in [false, true].into_iter().zip(list_carried_calls(call)?) {
+            let calls = &mut reach.carried_calls[usize::from(is_end != key.is_descending)];
+            calls.extend(carried.map(|carried| (*id, carried)));
+        }
         match call.function {
+            RowNumber | Rank => {}
             Lag | Lead => {
                 let get_offset = |offset: &Expr| offset.as_literal()?.as_integer();
                 let offset = call.arguments.get(1).map_or(Some(1), get_offset)?;
@@ -55,7 +91,7 @@ fn compute_reach(window: &Window) -> Option<Reach<'_>> {
             FirstValue | LastValue | NthValue | Aggregate(_) => {
                 for bound in [&call.frame.start, &call.frame.end] {
                     match (bound, call.frame.unit) {
-                        (FrameBound::CurrentRow, _) => {}
+                        (FrameBound::CurrentRow | FrameBound::Unbounded, _) => {}
                         (FrameBound::Offset(offset), FrameUnit::Rows) => offsets.push(*offset),
                         (FrameBound::KeyValue(time), _)
                             if time.get_type() == key.expr.get_type() =>
@@ -84,9 +120,10 @@ fn apply_window(
 ) -> Option<Rc<PlanAlternative>> {
     let (planner, fields) = (rows.planner, rows.rows.profile.list_fields());
     let tie_breakers = list_tie_breakers(window, &fields)?;
-    let halo = select_halo(rows, window, order_key, reach)?;
-    let halo = rows.send_rows(&halo, &rows.key, rows)?;
-    let offset_column = halo.profile.columns.last()?.clone();
+    let halo = find_halo(rows, window, order_key, reach)?;
+    let foreign_rows =
+        rows.send_rows(&halo.select_rows(planner, JoinKind::Semi), &rows.key, rows)?;
+    let offset_column = foreign_rows.profile.columns.last()?.clone();
     let offset = offset_column.field.to_expr();
     // As the last column, the offset orders the identical rows of two nodes alike on both.
     let mut columns = pass_fields(fields);
@@ -94,7 +131,7 @@ fn apply_window(
     let own_rows = planner.apply_project(&rows.rows, columns);
     let mut profile = rows.rows.profile.clone();
     profile.columns.push(offset_column);
-    let all_rows = planner.unite_parts(vec![own_rows, halo], profile, rows.rows.lineage);
+    let all_rows = planner.unite_parts(vec![own_rows, foreign_rows], profile, rows.rows.lineage);
     let window = Window { tie_breakers, ..window.clone() };
     let results = planner.apply_operator(Plan::Window(Box::new(window)), &all_rows);
     let is_own_row = compare(&offset, Function::Equal, &Expr::bigint(0));
@@ -102,7 +139,12 @@ fn apply_window(
     (own_results.profile, own_results.lineage) = (results.profile.clone(), results.lineage);
     let mut output_fields = results.profile.list_fields();
     output_fields.retain(|field| Some(field.id) != offset.as_column());
-    Some(planner.select_fields(&Rc::new(own_results), output_fields))
+    let results = planner.select_fields(&Rc::new(own_results), output_fields);
+    let sides = [false, true].into_iter().zip(&reach.carried_calls);
+    (sides.filter(|(_, calls)| !calls.is_empty()))
+        .try_fold(results, |results, (is_later, calls)| {
+            add_carries(rows, &halo, is_later, calls, &results)
+        })
 }
 
 /// Ties are ordered by the values of all columns, and then by their representations. Returns the keys
@@ -146,19 +188,18 @@ fn replace_null(time: &Expr, key: &SortKey) -> Option<Expr> {
     ))
 }
 
-/// Selects the rows within the range of another holder of their partition, and the nearest ones on
-/// each side of it.
-fn select_halo(
+/// Another holder needs the rows within its range, and the nearest ones on each side of it.
+fn find_halo(
     rows: &KeyedRows,
     window: &Window,
     order_key: &SortKey,
     reach: &Reach<'_>,
-) -> Option<Rc<PlanAlternative>> {
+) -> Option<Halo> {
     let (planner, keys) = (rows.planner, &window.partition_by);
     let time = replace_null(&order_key.expr, order_key)?;
     let bounds = reach.bounds.iter().map(|bound| replace_null(bound, order_key));
     let times = bounds.chain([Some(time.clone())]).collect::<Option<Vec<_>>>()?;
-    let calls =
+    let edge_calls =
         [(false, Function::Least), (true, Function::Greatest)].map(|(is_greatest, function)| {
             create_extremum(
                 is_greatest,
@@ -168,10 +209,9 @@ fn select_halo(
                 },
             )
         });
-    let ranges = rows.send_summaries(keys, calls.into(), rows)?;
+    let ranges = rows.send_summaries(keys, edge_calls.to_vec(), rows)?;
     let [first_time, last_time] =
         <[Expr; 2]>::try_from(list_columns(&ranges).split_off(keys.len())).ok()?;
-    let create_join = |kind, residual| create_key_join(kind, keys, &ranges, Some(residual));
     let shared_rows = rows.hold_shared_rows(keys, &ranges)?;
     // Each side yields the time of the farthest row that the holder reads, which widens its range.
     let mut wide_ranges = vec![ranges.clone()];
@@ -181,7 +221,8 @@ fn select_halo(
         }
         let (comparison, edge) =
             if is_later { (Function::Greater, &last_time) } else { (Function::Less, &first_time) };
-        let join = create_join(JoinKind::Inner, compare(&time, comparison, edge));
+        let join =
+            create_key_join(JoinKind::Inner, keys, &ranges, Some(compare(&time, comparison, edge)));
         let outside_rows = select_rows(planner, &join, &shared_rows, &ranges, 0.5);
         let range_columns = list_columns(&ranges);
         let rank_id = planner.allocate_field(DataType::BigInt).id;
@@ -202,6 +243,6 @@ fn select_halo(
         wide_ranges.push(planner.apply_project(&nearest_rows, ids.zip(values).collect()));
     }
     let wide_ranges = planner.unite_parts(wide_ranges, ranges.profile.clone(), ranges.lineage);
-    let semijoin = create_join(JoinKind::Semi, test_range(&time, &first_time, &last_time));
-    Some(select_rows(planner, &semijoin, &shared_rows, &wide_ranges, OVERLAP_SHARE))
+    let wide_ranges = planner.create_shared_value(&wide_ranges);
+    Some(Halo { keys: keys.clone(), time, edge_calls, ranges, shared_rows, wide_ranges })
 }
