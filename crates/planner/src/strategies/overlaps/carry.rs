@@ -38,7 +38,7 @@ fn can_merge(call: &AggregateCall) -> bool {
         && match call.function.is_idempotent() {
             true => {
                 matches!(call.data_type, Real | Double)
-                    || !has_distinguishable_equal_values(&call.data_type)
+                    || !has_distinguishable_equal_values(call.arguments[0].get_type())
             }
             false => matches!(call.data_type, BigInt | Numeric(None) | ExactFloat),
         }
