@@ -22,4 +22,5 @@ copied on purpose, or was last used by an earlier release, needs `--force` if a 
 Seed 880005587: a query pinned a sealed copy while a possible loss was recorded, and a returning disk resolved that loss before the query ended. The coordinator looked at its catalog only
 before and after the query, and saw the loss in neither. Commit 5bf324ca made it collect the losses of every catalog version that it sees while the query runs.
 
-That left a gap: a watch channel delivers only the latest value, and a lagging node receives several versions at once, so a coordinator may see neither version. The gap is still open. The host of a pin should report the loss with that pin.
+That left a gap: a watch channel delivers only the latest value, and a lagging node receives several versions at once, so a coordinator may see neither version. Each rank now reports with its pin whether its own catalog had the loss just before or after that pin. No test produces the skip. The coordinator still collects the versions that it sees, because a resumed query
+reuses earlier pins.

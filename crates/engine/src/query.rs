@@ -139,6 +139,7 @@ impl Session {
             self.is_binding_outdated |= error.state == SqlState::SERIALIZATION_FAILURE
                 && !is_binding_valid(&bound, &current, &tables, &view_names);
         })?;
+        incomplete_homes.extend(output.incomplete_homes);
         self.add_loss_warning(&homes, &incomplete_homes);
         self.notices.extend(output.notices);
         for (table, homes) in scans.into_iter().filter(|_| records_reads) {

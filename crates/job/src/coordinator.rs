@@ -73,6 +73,7 @@ pub struct JobOutput {
     /// The network time of the critical path.
     pub logical_seconds: f64,
     pub replica_reads: Vec<(NodeId, Option<Duration>)>,
+    pub incomplete_homes: Vec<NodeId>,
     pub row_summaries: crate::RowSummaries,
 }
 
@@ -202,6 +203,7 @@ async fn coordinate_job(
                     job.validate_pins(&report)?;
                     job.validate_catalog(node, report.catalog_version).await?;
                     (output.replica_reads, is_pinned) = (report.replica_reads, true);
+                    output.incomplete_homes = report.incomplete_homes;
                     output.row_summaries = report.row_summaries;
                     end_time = end_time.max(logical_time);
                 }

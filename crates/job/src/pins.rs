@@ -24,6 +24,8 @@ pub(crate) struct PinReport {
     pub row_counts: Vec<u64>,
     /// Each home that was read from a replica, with the time since the replica's last contact.
     pub replica_reads: Vec<(NodeId, Option<Duration>)>,
+    /// The homes that may lack acknowledged writes, by the catalog of the node that pinned them.
+    pub incomplete_homes: Vec<NodeId>,
     pub row_summaries: RowSummaries,
 }
 
@@ -33,6 +35,7 @@ impl PinReport {
         self.catalog_version = self.catalog_version.max(other.catalog_version);
         self.row_counts.iter_mut().zip(other.row_counts).for_each(|(total, count)| *total += count);
         self.replica_reads.extend(other.replica_reads);
+        self.incomplete_homes.extend(other.incomplete_homes);
         self.row_summaries.extend(other.row_summaries);
     }
 }

@@ -400,7 +400,13 @@ impl RankTask {
                 None,
             ));
         }
+        // A loss may be recorded or resolved during the pin, and the coordinator may skip both changes.
+        let is_incomplete =
+            || node.catalog.get_snapshot().list_incomplete_homes().contains(self.rank);
+        let was_incomplete = is_incomplete();
         let (pin, fence) = record_pin(self.obtain_pin(lease)).await?;
+        let incomplete_homes =
+            Vec::from_iter((was_incomplete || is_incomplete()).then_some(self.rank));
         let (mut tables, mut row_summaries) = (BTreeMap::new(), BTreeMap::new());
         for (table, mut snapshot) in pin.tables {
             if header.summarizes_rows
@@ -416,6 +422,7 @@ impl RankTask {
         }
         let report = PinReport {
             pin_count: 1,
+            incomplete_homes,
             row_summaries,
             catalog_version: node.catalog.get_snapshot().version,
             row_counts: header.tables.iter().map(|table| tables[table].count_live_rows()).collect(),

@@ -264,6 +264,7 @@ impl<'a> QueryRun<'a> {
             return Ok(QueryOutput {
                 batch: Default::default(),
                 notices: Vec::new(),
+                incomplete_homes: Vec::new(),
                 row_summaries: Default::default(),
                 planned: attempt.planned,
                 measurements,
@@ -351,6 +352,7 @@ impl<'a> QueryRun<'a> {
                 total_bytes,
             },
             batch: output.rows.batch,
+            incomplete_homes: output.incomplete_homes,
             row_summaries: output.row_summaries,
             planned: attempt.planned,
         })

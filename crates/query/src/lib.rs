@@ -98,6 +98,8 @@ pub struct QueryOutput {
     pub batch: Batch,
     /// One for each fragment that was read from a replica.
     pub notices: Vec<String>,
+    /// The homes that had a possible loss of writes when they were pinned.
+    pub incomplete_homes: Vec<cutwise_types::NodeId>,
     pub row_summaries: cutwise_job::RowSummaries,
     /// The plan of the last attempt.
     pub planned: Arc<PlannedQuery>,
