@@ -27,8 +27,31 @@ CPU seconds on one core of a busy machine, for statements of `benchmarks/scan/fi
 
 ## Decision
 
-Rows stay in time order, with filters on codes. The row index was removed: it gained under 2 times, and took more than the tenth that bytes a row may grow.
-The target of 0.01 s is missed by 10 times. The key column alone has 105 MB, which is 0.01 s at this core's memory bandwidth.
+Rows stay in time order. The row index was removed: it gained under 2 times, and took more than the tenth that bytes a row may grow. A coarser index replaced it.
 
-Two designs could reach it. One is an index together with a checksum for each 256 values, so that a row costs 400 bytes a column instead of 6,000. The other is clustering as an
-option of a table, for which the segment format needs no change.
+## The locator
+
+A C loop on this machine gave the floors, in milliseconds of CPU time for a first and a second pass over a file in the page cache.
+
+| | ext4, with large folios | tmpfs |
+| --- | --: | --: |
+| Copying 29,400 blocks of 7 kB, with 18 ms of other work | 39, 34 | 77, 50 |
+| The same, prefetching each next block | 28, 30 | 68, 39 |
+| 12,072 reads of 512 bytes from a mapping | 2.7, 2.6 | 26, 2.9 |
+| The same with `pread` | 11, 11 | 16, 17 |
+
+So no scan of the key's 105 MB can reach 0.01 s, but small reads can, where mapping a page is cheap. Sequential reads now prefetch; that was not timed in the engine by itself.
+
+- **Postings name groups of 256 rows,** which takes 8 bits a row instead of 15. The key's group is then read to find the row.
+- **Checksums for each 512 bytes are in the summary,** not in the segment. Old segments gain them without a rewrite, and narrow ones do not pay for them.
+- **The located rows become a part in memory.** The ordinary scan spends about 2 µs on a block, which is more than reading the row.
+
+| CPU seconds | Before | Now | ClickHouse |
+| --- | --: | --: | --: |
+| `meter_history`, bulk load and aged | 0.114 (on tmpfs) | 0.031, 0.027 | 0.013 |
+| `latest_of_feeder` | 0.266 | 0.009, 0.008 | 0.039 |
+
+`latest_of_feeder` needed no index. The search for each key's latest rows already stopped early, but not below a semijoin.
+
+The target of 0.01 s is still missed by three times. A row costs 5 µs, for reads of four columns: each allocates, copies, verifies and misses the cache, as does its block's entry in the footer. Prefetching all of a segment's
+located groups first would overlap those misses. A table of under 12 bytes a row has no locator, because it would add over 8%.

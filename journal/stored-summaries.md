@@ -44,6 +44,8 @@ A bulk load is sorted in the release too, so it shows the summaries by themselve
 - At full size, rollups by meter mostly also filter on a quality flag, which no rollup had together with the meter. One now does, over the whole segment.
 - Days are those of UTC. Local days of a `TIMESTAMPTZ` column, by key, are scanned.
 
+[large-node-summaries.md](large-node-summaries.md) changes the rollups, their budget and the treatment of deleted rows.
+
 ## Replica warming is removed
 
 A replica evaluated each new query shape once, which doubled that shape's CPU time. Every copy now has the summaries. A shape that they do not answer
