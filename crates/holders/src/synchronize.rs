@@ -5,7 +5,7 @@
 //! true holders, the maps are valid as they are. Otherwise each entry comes down toward its holders.
 //!
 //! A root that has the epoch's [`crate::KeyDirectory`] needs no reports. It compares the checksums of the
-//! ranks' guesses, which come up with the keys, and broadcasts the entries if those differ. For a new
+//! ranks' guesses, which come up with the keys, and sends each entry toward its holders if those differ. For a new
 //! epoch, it sends down only the codes that may have several holders.
 
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use cutwise_collective::Communicator;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::Tree;
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{NodeId, NodeSet, Result};
 
 use crate::report::{Announcement, Patch, Report, create_patch};
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
@@ -183,8 +183,41 @@ async fn announce_changes(
         (decision, report) = compute_keys(key_count, decide).await?;
     }
     let (announcement, private_entries) = decision.unzip();
-    let announcement = communicator.broadcast(tree, announcement).await?;
+    let announcement = match tree.get_parent(rank) {
+        Some(parent) => communicator.receive(parent).await?,
+        None => announcement.expect("the root has decided"),
+    };
+    forward_announcement(communicator, tree, &announcement).await?;
     Ok(Changes { announcement, report, child_reports, private_entries: private_entries.flatten() })
+}
+
+/// A correction has every shared key that was registered since the epoch, and each query needs one
+/// while a replica stands in for a home. So a child gets only the entries of its subtree.
+async fn forward_announcement(
+    channel: &Communicator,
+    tree: &Tree,
+    announcement: &Announcement,
+) -> Result<()> {
+    let children = tree.list_children(channel.rank());
+    let messages = match announcement {
+        Announcement::Resolved(patch, pending_count) if patch.key_count > 0 => {
+            let subtrees = Vec::from_iter(children.iter().map(|&child| tree.list_subtree(child)));
+            let (patch, pending_count) = (patch.clone(), *pending_count);
+            compute_keys(patch.key_count, move || {
+                let patch: Patch = patch.decode_value()?;
+                let encode_part = |ranks: &NodeSet| {
+                    let part = patch.select_ranks(ranks);
+                    let part = EncodedKeys::new(part.entries.len(), &part);
+                    encode_message(&Announcement::Resolved(part, pending_count))
+                };
+                Ok(subtrees.iter().map(encode_part).collect())
+            })
+            .await?
+        }
+        _ => vec![encode_message(announcement); children.len()],
+    };
+    children.into_iter().zip(messages).for_each(|(child, bytes)| channel.send_bytes(child, bytes));
+    Ok(())
 }
 
 /// Returns the report of this rank's subtree, which it sends to its parent, and those of its children.

@@ -29,6 +29,15 @@ impl Tree {
         std::iter::successors(self.get_parent(node), |&node| self.get_parent(node)).count()
     }
 
+    /// Returns `node` and its descendants.
+    pub fn list_subtree(&self, node: NodeId) -> NodeSet {
+        let is_below = |&other: &NodeId| {
+            std::iter::successors(Some(other), |&other| self.get_parent(other))
+                .any(|other| other == node)
+        };
+        self.iterate_indexes().filter(is_below).collect()
+    }
+
     pub fn compute_height(&self) -> usize {
         self.list_members().iter().map(|node| self.count_hops(node)).max().unwrap_or(0)
     }
