@@ -6,6 +6,7 @@ import itertools
 import tempfile
 import time
 from pathlib import Path
+from typing import TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +19,7 @@ from numpy.typing import NDArray
 COLUMN_COUNT = 48
 IDLE_SECONDS = 5
 # By column and row, the factors that join a variable to the previous column and to the previous row.
-Weights = NDArray[np.float64]
+Weights: TypeAlias = NDArray[np.float64]
 
 
 def sweep_lattice(weights: Weights) -> Weights:
