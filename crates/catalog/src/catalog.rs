@@ -210,6 +210,11 @@ impl Catalog {
         .await;
     }
 
+    /// As [`Self::refresh`], and spares the first login its [`Self::refresh_after_interruption`].
+    pub async fn refresh_after_start(&self) -> Result<()> {
+        self.interruptions.refresh_catalog_once(self).await
+    }
+
     /// Waits for the end of the current [`CatalogSnapshot::list_delegated_changes`]. The wait is
     /// bounded, because an operator may have to log in and inspect the cluster to end them.
     pub async fn wait_for_delegated_changes(

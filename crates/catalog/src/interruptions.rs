@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_runtime::Stopwatch;
+use cutwise_types::Result;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -60,6 +61,14 @@ impl InterruptionMonitor {
         if self.history.reaches_majority() {
             self.state.lock().reconnection_deadline.take_if(|current| *current == deadline);
         }
+    }
+
+    /// A success covers the interruptions so far, so no later caller repeats it for them.
+    pub async fn refresh_catalog_once(&self, catalog: &Catalog) -> Result<()> {
+        let deadline = self.record_tick();
+        catalog.refresh().await?;
+        self.state.lock().reconnection_deadline.take_if(|current| Some(*current) == deadline);
+        Ok(())
     }
 
     /// Waits no longer than the links may take to connect. The flood has arrived by then.

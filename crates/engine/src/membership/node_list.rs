@@ -81,7 +81,7 @@ pub(super) fn confirm_node_list(node: &Node) -> Result<u64> {
 /// Refreshes the catalog once, so that a later partition leaves this node with a confirmed one.
 pub(crate) async fn refresh_initial_catalog(node: Node) {
     node.catalog.wait_until_synchronized().await;
-    while node.catalog.refresh().await.is_err() {
+    while node.catalog.refresh_after_start().await.is_err() {
         sleep(RETRY_INTERVAL).await;
     }
     node.has_refreshed_catalog.store(true, Ordering::Release);
