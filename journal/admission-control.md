@@ -123,8 +123,63 @@ a refused shape is never measured again. Each row includes the changes above it.
 
 The small shape is new too, and its prediction ignores pruning, which probably explains the rest. With 30 million rows no run refused one.
 
+## Measured costs, shares and the pin window
+
+The guaranteed rate and the 24 ranks failed at full size: they refused 61% of the screens' panels on a nearly idle mesh. The levels of the CPU queue let each new heavy query overtake the
+older ones, so that 14 of 16 timed out. Queries that waited for a fragment held slots. Roles had no isolation.
+
+| Change | Reason |
+| --- | --- |
+| The completion message carries the greatest link or core time of a subtree, and the ratio to the prediction is kept by shape | A job's duration is mostly latency, and grows with the load that it should measure |
+| Admission bounds the outstanding cost of each share | A count cannot tell 120 panels from 120 exports |
+| A job stops counting after twice the work ahead of it, plus 1 s | It then waits for a fault, and not for capacity |
+| A window of pinning jobs follows the pin time, as in TCP Vegas | Writes wait for pins. Their cost is control traffic and forwarding, which no job's cost shows on a shared machine. The idle time is measured, because lost packets make a computed one useless |
+| Each coordinator takes a random part of the free window | All of them see a release at once |
+| One fair queue for links and cores, with the share in the flow's identifier | No byte is added to a frame, and relays need no state of the job |
+
+### The order alone does not finish heavy queries
+
+The guess was that giving the oldest job a fixed part of the core would be enough. A model of one core refuted it. It has the screens (20% of the core), 0.9 queries a second of 0.1 to 0.9 s, 0.35 a
+second of 1 to 4 s, a timeout of 25 s, and three runs of 120 s. Each heavy query reached the head of the queue just before its timeout.
+
+| Order | Refusal | Heavy: answered, refused, timed out | Medium: answered of 321, p90 in s |
+| --- | --- | --- | --- |
+| Levels only | None | 31, 0, 97 | 318, 22 |
+| The oldest gets two thirds beside long jobs | None | 51, 0, 77 | 301, 25 |
+| Levels only | By summed CPU time | 52, 24, 52 | 305, 12 |
+| Two thirds | The same | 70, 33, 25 | 292, 20 |
+| Two thirds | Also by measured wait | 76, 51, 1 | 250, 8.5 |
+| Always a fifth | The same | 72, 55, 1 | 272, 6.0 |
+| **Two thirds beside jobs of half its size** | The same | 75, 52, 1 | 265, 6.8 |
+| Levels by the true size after 320 ms | The same | 70, 55, 3 | 281, 5.6 |
+
+The last needs sizes, which a new shape lacks. The model counted costs within a factor of 4 as similar, and the engine takes 2, to refuse fewer medium queries.
+
+### Results
+
+| Measurement | Before (`5bf324ca`) | After |
+| --- | --- | --- |
+| Full size, screens: refused panels | 2,748 of 4,500 (an earlier run) | None; p50 1.22 s, p99 2.2 s |
+| Full size, peak: timeouts of 225 | 19 | None, together with faster operators |
+| 24 processes: the operator's slowest of ten queries of 0.2 s beside an analyst's 32 sessions | 18.3 s | 0.47 and 0.52 s; 0.49 s with high priority |
+
+The processes shared a machine at load averages of 40 to 100, which probably hides the gain of the priority. With a paused clock, a test requires under 2.5 and 1.5 times the lone time.
+
+`cutwise-experiments load 1 24 200000 25 50 100 200 400 5` saturates links of a tenth of the usual rate with distinct small queries. It ran before the window's immediate decrease was limited to three times the target.
+
+| Queries a second | Answered | Refused | p99 | Writes p50 |
+| ---: | ---: | ---: | ---: | ---: |
+| 25 | 200 | 0 | 0.33 s | 0.19 s |
+| 50 | 400 | 0 | 5 s | 0.36 s |
+| 100 | 800 | 0 | 0.94 s | 0.53 s |
+| 200 | 871 | 729 | 5 s | 0.52 s |
+| 400 | 868 | 2,332 | 6 s | 0.52 s |
+
+At 2 Mbit/s, 24 simulated nodes answered 500 a second at a p99 of 0.11 s, and 12 nodes 1,000 a second, with writes at a median of 0.1 s.
+
 ## Open
 
-Writes miss their target in the first table. A write waits for fences, and a fence lasts a round trip over
-nodes that each wait for a core. Admitting excess queries only while pins are fast should help, but would
-also refuse fast clients during every fault and on long lines. It was not tried.
+- On links so slow that eight jobs lengthen the pins, the idle time is overestimated. Until it has risen, the window holds the rate at half of the capacity, as at 50 a second above.
+- On 64 processes that starved for CPU, writes still took a median of 0.8 s at twice the saturating rate and 2.7 s at four times; the earlier code took 1.4 and 1.8 s. The first 128 jobs of an overload look like
+  a burst, and the window then only halved once in a pin time. The immediate decrease and the samples of aborted pins followed, and were not measured on processes.
+- A node does not know a statement's timeout, so it admits a query that cannot meet it.

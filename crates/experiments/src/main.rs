@@ -25,7 +25,7 @@ use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [QUERY] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | load SEED NODE_COUNT [QUERIES_PER_SECOND ...] | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [QUERY] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND ...] | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -54,8 +54,14 @@ async fn main() -> Result<()> {
         ["writes", seed, node_count] => {
             write_latency::measure_write_latency(seed.parse()?, node_count.parse()?).await
         }
-        ["load", seed, node_count, ref rates @ ..] => {
-            query_load::measure_query_load(seed.parse()?, node_count.parse()?, rates).await
+        ["load", seed, node_count, bandwidth, ref rates @ ..] => {
+            query_load::measure_query_load(
+                seed.parse()?,
+                node_count.parse()?,
+                bandwidth.parse()?,
+                rates,
+            )
+            .await
         }
         ["trips", bundle, filter] => trips::measure_trips(bundle.as_ref(), filter).await,
         ["index", seed, node_count, key_count] => {

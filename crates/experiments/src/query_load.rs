@@ -30,9 +30,15 @@ struct Load {
     random: ChaCha8Rng,
 }
 
-pub async fn measure_query_load(seed: u64, node_count: usize, rates: &[&str]) -> Result<()> {
-    let topology = Topology::generate(TopologyKind::Mesh, node_count, seed)?;
-    let cluster = TestCluster::start(topology, SCHEMA, seed).await?;
+pub async fn measure_query_load(
+    seed: u64,
+    node_count: usize,
+    bandwidth_bps: u32,
+    rates: &[&str],
+) -> Result<()> {
+    let mut file = Topology::generate(TopologyKind::Mesh, node_count, seed)?.to_file();
+    file.links.iter_mut().for_each(|link| link.bandwidth_bps = bandwidth_bps.into());
+    let cluster = TestCluster::start(file.build_topology()?, SCHEMA, seed).await?;
     let fill_node = async |index: usize| {
         let text = format!(
             "INSERT INTO meters VALUES ({index}, 1);

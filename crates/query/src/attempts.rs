@@ -273,6 +273,7 @@ impl<'a> QueryRun<'a> {
         if let Some(refusal) = &attempt.planned.refusal {
             return Err(refusal.clone().into());
         }
+        record_wait(&self.steps, "identical statements", self.join_deadline.wait_for_burst()).await;
         let prediction =
             Prediction { shape: self.shape, seconds: attempt.planned.prediction.work_seconds };
         let admission = permit.admit_job(self.priority, prediction, has_started);

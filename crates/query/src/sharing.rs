@@ -28,6 +28,11 @@ const INTERVAL_PER_RUN: Duration = Duration::from_millis(100);
 const MAX_ARRIVAL_GAP: Duration = Duration::from_millis(50);
 /// Bounds the time from the latest run's start.
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
+/// A planned run waits while other statements arrive within this time of each other, for at most
+/// `MAX_BURST_DELAY` from its creation, if the node has had identical ones within `DUPLICATE_RETENTION`.
+const MAX_BURST_GAP: Duration = Duration::from_millis(15);
+const MAX_BURST_DELAY: Duration = Duration::from_millis(150);
+const DUPLICATE_RETENTION: Duration = Duration::from_secs(60);
 /// A run's time limits count from its creation, so an older run would shorten a statement's.
 const MAX_JOINED_AGE: Duration = Duration::from_secs(1);
 
@@ -40,21 +45,81 @@ pub struct SharingScope {
 
 /// The time from which a run accepts no further statement.
 #[derive(Clone, Default)]
-pub(crate) struct JoinDeadline(Arc<OnceLock<Instant>>);
+pub(crate) struct JoinDeadline {
+    time: Arc<OnceLock<Instant>>,
+    /// `None` if the run is not shared.
+    burst: Option<BurstPosition>,
+}
+
+/// When statements that may be shared have arrived at this node.
+#[derive(Default)]
+struct Arrivals {
+    count: u64,
+    latest_time: Option<Instant>,
+    /// That of the latest statement which found an identical one.
+    duplicate_time: Option<Instant>,
+}
+
+/// The first statement of a run among the [`Arrivals`].
+#[derive(Clone)]
+struct BurstPosition {
+    arrivals: Arc<Mutex<Arrivals>>,
+    number: u64,
+    time: Instant,
+    previous_time: Option<Instant>,
+}
+
+impl BurstPosition {
+    /// Returns `None` unless a burst is in progress.
+    fn find_burst_end(&self) -> Option<Instant> {
+        let arrivals = self.arrivals.lock();
+        arrivals.duplicate_time.filter(|time| time.elapsed() < DUPLICATE_RETENTION)?;
+        let other_time =
+            if arrivals.count == self.number { self.previous_time } else { arrivals.latest_time };
+        let end_time = (other_time? + MAX_BURST_GAP).min(self.time + MAX_BURST_DELAY);
+        (end_time > Instant::now()).then_some(end_time)
+    }
+}
 
 impl JoinDeadline {
     /// Must precede every job of the run.
     pub fn expire(&self) {
-        self.0.get_or_init(Instant::now);
+        self.time.get_or_init(Instant::now);
+    }
+
+    /// Lets the rest of a burst of statements arrive, which would otherwise need a second run.
+    pub async fn wait_for_burst(&self) {
+        let burst = self.burst.as_ref().filter(|_| self.time.get().is_none());
+        while let Some(end_time) = burst.and_then(BurstPosition::find_burst_end) {
+            sleep_until(end_time).await;
+        }
     }
 }
 
 /// The result of a run, and its number of attempts.
 type RunFuture = BoxFuture<'static, (Result<QueryOutput>, u32)>;
 
-/// The unfinished runs that may be shared, by the hash of their plan, oldest first.
 #[derive(Default)]
-pub(crate) struct SharedRuns(Mutex<BTreeMap<u64, Vec<RunEntry>>>);
+pub(crate) struct SharedRuns {
+    /// The unfinished runs that may be shared, by the hash of their plan, oldest first.
+    entries: Mutex<BTreeMap<u64, Vec<RunEntry>>>,
+    arrivals: Arc<Mutex<Arrivals>>,
+}
+
+impl SharedRuns {
+    fn record_arrival(&self, is_duplicate: bool) -> BurstPosition {
+        let (mut arrivals, time) = (self.arrivals.lock(), Instant::now());
+        arrivals.count += 1;
+        arrivals.duplicate_time = is_duplicate.then_some(time).or(arrivals.duplicate_time);
+        let previous_time = arrivals.latest_time.replace(time);
+        BurstPosition {
+            arrivals: self.arrivals.clone(),
+            number: arrivals.count,
+            time,
+            previous_time,
+        }
+    }
+}
 
 struct RunEntry {
     /// That of the first statement.
@@ -77,7 +142,7 @@ struct EntryGuard {
 
 impl Drop for EntryGuard {
     fn drop(&mut self) {
-        let mut runs = self.executor.shared_runs.0.lock();
+        let mut runs = self.executor.shared_runs.entries.lock();
         let Some(entries) = runs.get_mut(&self.plan_hash) else { return };
         let own_entries = entries.extract_if(.., |entry| Arc::ptr_eq(&entry.steps, &self.steps));
         own_entries.for_each(|entry| entry.completion.cancel());
@@ -89,7 +154,7 @@ impl Drop for EntryGuard {
 
 impl RunEntry {
     fn is_joinable(&self) -> bool {
-        (self.join_deadline.0.get().is_none() || is_fault_planted(PlantedFault::LateJoin))
+        (self.join_deadline.time.get().is_none() || is_fault_planted(PlantedFault::LateJoin))
             && self.creation_time.elapsed() < MAX_JOINED_AGE
     }
 }
@@ -138,17 +203,18 @@ fn find_or_create_run(
     request: QueryRequest,
     steps: &Arc<QueryRecorder>,
 ) -> Participation {
-    let join_deadline = JoinDeadline::default();
+    let mut join_deadline = JoinDeadline::default();
     if request.sharing_scope.is_none() || request.overlay.is_some() {
         let run = run_request(executor.clone(), Arc::new(request), steps.clone(), join_deadline);
         return Participation::First(run.boxed().shared());
     }
     let mut hasher = DefaultHasher::new();
     request.plan.hash(&mut hasher);
-    let (plan_hash, mut runs) = (hasher.finish(), executor.shared_runs.0.lock());
+    let (plan_hash, mut runs) = (hasher.finish(), executor.shared_runs.entries.lock());
     let entries = runs.entry(plan_hash).or_default();
     let identical =
         Vec::from_iter(entries.iter().filter(|entry| are_identical(&entry.request, &request)));
+    join_deadline.burst = Some(executor.shared_runs.record_arrival(!identical.is_empty()));
     if let Some(entry) = identical.last().filter(|entry| entry.is_joinable())
         && let Some(future) = entry.future.upgrade()
     {
@@ -159,7 +225,8 @@ fn find_or_create_run(
     }
     let join_time = Arc::<Mutex<Option<Instant>>>::default();
     let delay = identical.last().and_then(|latest| {
-        let (start_time, completion) = (*latest.join_deadline.0.get()?, latest.completion.clone());
+        let (start_time, completion) =
+            (*latest.join_deadline.time.get()?, latest.completion.clone());
         Some(wait_for_statements(start_time, completion, identical.len(), join_time.clone()))
     });
     let (request, creation_time) = (Arc::new(request), Instant::now());

@@ -48,6 +48,26 @@ async fn fifty_simultaneous_statements_take_two_runs_and_the_first_does_not_wait
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_has_seen_duplicates_runs_each_panel_of_a_burst_once() {
+    let cluster = start_filled_cluster().await;
+    let run_panel = async |index: u64| {
+        sleep(Duration::from_millis(2 * index)).await;
+        let (text, start_time) = (format!("{QUERY} WHERE id > -{}", index % 10), Instant::now());
+        assert_eq!(run_statement(&mut cluster.open_session(NodeId(0)), &text).await, "[1]");
+        start_time.elapsed()
+    };
+    let lone_duration = run_panel(0).await;
+    join_all((0..40).map(run_panel)).await;
+    sleep(Duration::from_secs(5)).await;
+    let initial_count = count_shared_statements(&cluster);
+    join_all((0..40).map(run_panel)).await;
+    // Only the first statement of the burst is alone.
+    assert_eq!(count_shared_statements(&cluster) - initial_count, 29);
+    sleep(Duration::from_secs(5)).await;
+    assert!(run_panel(0).await <= lone_duration + Duration::from_millis(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_difference_between_sessions_prevents_sharing() {
     let cluster = start_filled_cluster().await;
     let roles = "CREATE ROLE viewer PASSWORD 'password of viewer' READONLY";
@@ -63,6 +83,7 @@ async fn a_difference_between_sessions_prevents_sharing() {
     ] {
         let mut sessions = ["operator", "operator", role].map(|role| node.open_session(role));
         run_statement(&mut sessions[2], preparation).await;
+        sleep(Duration::from_secs(1)).await;
         let initial_count = count_shared_statements(&cluster);
         assert_eq!(run_together(&mut sessions, &[QUERY; 3]).await, ["[1]", "[1]", expected]);
         assert_eq!(

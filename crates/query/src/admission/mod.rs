@@ -359,7 +359,8 @@ impl Drop for RankGuard {
         let mut load = self.admission.load.lock();
         load.rank_count -= 1;
         load.jobs.remove(&self.sequence);
-        if self.pin_start.get_mut().is_some() {
+        if let Some((start_time, start_count)) = *self.pin_start.get_mut() {
+            load.pin_window.record_aborted_pins(start_time.elapsed(), start_count);
             load.pin_window.remove_job(self.share);
         }
         load.admit_waiters();

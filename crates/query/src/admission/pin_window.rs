@@ -21,6 +21,8 @@ const MAX_IDLE_COUNT: usize = 8;
 /// Pins may take longer than on an idle mesh by the greater of these.
 const MIN_QUEUEING_SECONDS: f64 = 0.05;
 const QUEUEING_SHARE: f64 = 1.0 / 3.0;
+/// A full window whose pins take this many times their target shrinks without delay.
+const OVERLOAD_RATIO: f64 = 3.0;
 /// The weight of a new measurement.
 const SMOOTHING_FACTOR: f64 = 0.125;
 /// A coordinator competes for the window this long after its latest job.
@@ -78,10 +80,26 @@ impl PinWindow {
         let ideal_limit = job_count as f64 * target / average.max(1e-6);
         if *average <= target {
             self.limit = self.limit.max(ideal_limit.min(self.limit + 1.0));
-        } else if job_count > MAX_IDLE_COUNT && self.decrease_time.elapsed() >= time {
-            // A fault delays all pins in flight, and must count only once.
-            self.limit = ideal_limit.clamp(self.limit / 2.0, self.limit).max(MIN_LIMIT);
+        } else if job_count > MAX_IDLE_COUNT {
+            // Otherwise a burst or a fault may be the cause. It delays all pins in flight, and must
+            // count only once.
+            let is_overloaded =
+                *average > OVERLOAD_RATIO * target && 2.0 * job_count as f64 >= self.limit;
+            let min_limit = match is_overloaded {
+                true => 0.0,
+                false if self.decrease_time.elapsed() >= time => self.limit / 2.0,
+                false => return,
+            };
+            self.limit = ideal_limit.clamp(min_limit, self.limit).max(MIN_LIMIT);
             self.decrease_time = Instant::now();
+        }
+    }
+
+    /// Under heavy overload every lease expires, so that no pins finish.
+    pub fn record_aborted_pins(&mut self, time: Duration, job_count: usize) {
+        let is_slow = self.seconds.is_some_and(|(_, average)| time.as_secs_f64() > average);
+        if is_slow && job_count > MAX_IDLE_COUNT && 2.0 * job_count as f64 >= self.limit {
+            self.record_pin_time(time, job_count);
         }
     }
 
