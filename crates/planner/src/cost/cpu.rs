@@ -29,6 +29,8 @@ const CODED_COLUMN_SECONDS: f64 = 1.2e-9;
 /// The least rows of such an aggregate, and the most values of a column or rows of a joined relation.
 const MIN_CODED_ROW_COUNT: f64 = 131_072.0;
 const MAX_CODED_VALUE_COUNT: f64 = 131_072.0;
+/// Such an aggregate has a state for each combination of its keys, also if no row has it.
+const MAX_CODED_CELL_COUNT: f64 = 524_288.0;
 /// The time to search one long text, and to extract or replace a match in it.
 const PATTERN_SECONDS: (f64, f64) = (25e-9, 260e-9);
 /// The time to divide two numerics for a sum, and for any other use.
@@ -137,15 +139,19 @@ fn estimate_coded_seconds(
     group_count: f64,
 ) -> Option<f64> {
     let row_count = input.profile.get_largest_row_count();
-    let is_coded_key = |(_, key): &(ColumnId, Expr)| {
-        key.get_columns().len() == 1
-            && (key.get_type().is_datetime()
-                || input.profile.estimate_expr(key).distinct_count
-                    <= MAX_CODED_VALUE_COUNT * input.nodes.len() as f64)
+    let count_values = |(_, key): &(ColumnId, Expr)| match key.get_columns().len() {
+        1 if key.get_type().is_datetime() => 1.0,
+        1 => {
+            let estimate = input.profile.estimate_expr(key);
+            estimate.local_distinct_count.max(estimate.distinct_count * input.profile.largest_share)
+        }
+        _ => f64::INFINITY,
     };
+    let value_counts = aggregate.group_by.iter().map(count_values);
     let has_codes = row_count
         >= MIN_CODED_ROW_COUNT.max(MIN_PARTIAL_ROWS_PER_GROUP as f64 * group_count)
-        && aggregate.group_by.iter().all(is_coded_key)
+        && value_counts.clone().all(|count| count <= MAX_CODED_VALUE_COUNT)
+        && value_counts.product::<f64>() <= MAX_CODED_CELL_COUNT
         && aggregate.calls.iter().all(|(_, call)| call.is_mergeable());
     match (&input.operator, &input.inputs[..]) {
         _ if !has_codes => return None,
