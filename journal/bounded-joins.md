@@ -20,7 +20,13 @@ CPU seconds on 260,000 edges among 100,000 vertices with Zipf degrees, one run e
 | --- | --: | --: |
 | 614,509 triangles | 2.17 | 0.24 |
 | The same with a filter and a maximum | 2.52 | 0.22 |
-| 3.5 million 4-cliques | 13.2 | 2.7 |
+| 3.5 million 4-cliques | 13.2 | 2.7, and 1.7 once a group of one row needed no accumulator |
 | 31 million 4-cycles | 12.3 | 13.1 |
 
 4-cycles gain nothing. A worst-case-optimal join is still quadratic on them, and needs a split into frequent and other keys.
+
+## A frequent key
+
+While an optional aggregate passes rows through, a table of 65,536 recent hashes now sends each recurring key to the groups. That alone changed nothing for a sum over two tables of 1.5 million rows:
+the planner never grouped a nearly unique key. Offering that aggregate to the search changed nothing either, probably because it removes few rows and is pruned. It is now forced if a random row
+is estimated to have over 16 equal ones. The sum takes 0.34 s instead of 13.3.

@@ -33,7 +33,22 @@ An earlier run on four adjacent virtual cores gave speed-ups of 1.8 to 1.9 for t
   35 to 56 ns of CPU time a row against 14 to 17, and on busy cores 0.47 s against 0.30 s. So only calls that sort use them.
 - The hash bucket of a NULL key is NULL, so the first version lost that group. The differential tests found it.
 
+## With aggregates on codes
+
+The machine still had no four idle cores, so these are the CPU seconds of the busiest thread, in single runs of `compare.py --seed 90377 --day-count 32 cores`. Their ratio bounds the speed-up on idle cores.
+
+| Statement | One core | Four cores | Ratio |
+| --- | --: | --: | --: |
+| `by_meter_and_hour` | 0.60 | 0.19 | 3.2 |
+| `float_correlation` | 0.84 | 0.27 | 3.1 |
+| `sag_energy` | 0.27 | 0.07 | 3.9 |
+| `loaded_voltage` | 0.14 | 0.05 | 2.8 |
+| `feeder_hours` | 0.14 | 0.05 | 2.8 |
+| `register_steps`, a `lag` in slices by hash (seed 4817) | 0.56 | 0.31 | 1.8 |
+
+The window's slices each read all rows, and together take twice the CPU time.
+
 ## What remains
 
-Windows, sorts, joins whose rows are not aggregated, and aggregates with runtime filters use one core. The planner prices every
+Sorts, windows and joins whose rows are not aggregated, and aggregates with runtime filters use one core. The planner prices every
 plan for one core, and a trace has the CPU time of the first thread only.
