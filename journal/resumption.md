@@ -54,3 +54,9 @@ and the abort discarded all their other frames. With one path for up to six fram
 
 A rank that has finished is still needed by the next generation. If every node computes for 20 s and one crashes every 10 s, each crash would start another 20 s, and the query would never end.
 The small output of a long pipeline therefore goes to the replicas. A rank that is lost while it computes still starts again.
+
+## What an independent test found
+
+It found no wrong answer. On nodes of 64 MiB, one join failed 34 times in a row on its snapshot, and took 52 s instead of 3. That happened once, and was not reproduced. The likely cause: a moved rank always sent
+digests first, and a job fails if both ends have evicted such a payload. Only the first generation on new hosts now does that, and repeated failures on the same hosts end in a new plan and snapshot.
+Ranks also kept computing for 8 s after the death of their coordinator.

@@ -23,7 +23,7 @@ use crate::pins::PinReport;
 use crate::rank::{Origin, RootEvent, RootInput, start_rank};
 use crate::registry::RankEnd;
 use crate::resumption::{Resumption, RetainedSnapshot};
-use crate::retained::{ANNOUNCEMENT_INTERVAL, Announcement, announce_retention};
+use crate::retained::{ANNOUNCEMENT_INTERVAL, Announcement, Generation, announce_retention};
 use crate::wire::{Header, PinSource};
 use crate::{Failure, Fault, JobId, JobNode, JobResult, Program, Stale, is_binding_valid};
 
@@ -131,7 +131,9 @@ async fn coordinate_job(
     let link_state = node.mesh.get_link_state();
     let (pin_source, start_time) = match &mut *snapshot.lock() {
         Some(snapshot) => {
-            snapshot.generation.number += 1;
+            let Generation { number, repetition_count, .. } = &mut snapshot.generation;
+            *number += 1;
+            *repetition_count = if snapshot.hosts == job.hosts { *repetition_count + 1 } else { 0 };
             snapshot.evicted_ranks = NodeSet::new();
             (snapshot.hosts, snapshot.link_state) = (job.hosts.clone(), link_state.clone());
             (PinSource::Retained(snapshot.generation), snapshot.start_time)

@@ -86,9 +86,10 @@ impl MeshOutbox {
             return Body::Data(message);
         }
         let (digest, was_sent) = self.node.messages.record_sent_payload(&message.payload, host);
-        // The receiver may have the payload from an earlier host, or for its own rank.
+        // The receiver may have the payload from an earlier host, or for its own rank. If both
+        // caches lack it, the job fails, so the next one must not guess again.
         let is_moved =
-            self.header.is_resumption() && (message.source, destination) != (self.node.id, host);
+            self.header.has_new_hosts() && (message.source, destination) != (self.node.id, host);
         if !was_sent && !is_moved {
             return Body::CacheableData(message);
         }

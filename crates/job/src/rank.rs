@@ -234,9 +234,9 @@ pub(crate) fn start_rank(
             outcome = tokio::time::timeout(timeout, &mut run) => {
                 (outcome == Ok(Ok(())), outcome == Ok(Err(Failure::DISCONNECTED)))
             }
-            _ = wait_for_lost_host(&task.node, &parent_hosts, get_link_state) => {
+            host = wait_for_lost_host(&task.node, &parent_hosts, get_link_state) => {
                 report_failure(&task.node, job, Failure::DISCONNECTED);
-                (false, true)
+                (false, host != job.get_coordinator())
             }
         };
         let may_unfence = !task.confirmation.is_awaiting_release();

@@ -16,6 +16,8 @@ use crate::retained::Generation;
 use crate::{JobNode, ReplicaHosts};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Further failures without a lost host may be due to the plan or its trees, so those are made anew.
+const MAX_REPETITION_COUNT: u8 = 3;
 
 /// When a later job continues a job on the same snapshot.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,7 +48,7 @@ pub(crate) struct RetainedSnapshot {
 
 impl RetainedSnapshot {
     /// Moves the rank of each lost host to a copy that has its pin. Returns `None` if one has no
-    /// such copy in reach.
+    /// such copy in reach, or if the same hosts keep failing.
     pub async fn choose_hosts(
         &self,
         node: &JobNode,
@@ -83,7 +85,9 @@ impl RetainedSnapshot {
         for (rank, host) in lost_ranks.into_iter().zip(new_hosts) {
             hosts.extend(Some((rank, host?)).filter(|(rank, host)| rank != host));
         }
-        Some(hosts)
+        let is_stuck =
+            hosts == self.hosts && self.generation.repetition_count >= MAX_REPETITION_COUNT;
+        (!is_stuck).then_some(hosts)
     }
 
     /// Returns the reachable node with a pin of `rank` that has the least other work in the job.

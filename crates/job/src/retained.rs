@@ -42,6 +42,8 @@ pub(crate) struct Generation {
     /// The job that pinned the snapshot.
     pub snapshot: JobId,
     pub number: u32,
+    /// How many generations in a row, up to this one, have had the hosts of the one before.
+    pub repetition_count: u8,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

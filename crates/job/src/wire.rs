@@ -94,9 +94,16 @@ impl Header {
     pub fn get_generation(&self, job: JobId) -> Option<Generation> {
         match self.pin_source {
             PinSource::New => None,
-            PinSource::NewRetained => Some(Generation { snapshot: job, number: 0 }),
+            PinSource::NewRetained => {
+                Some(Generation { snapshot: job, number: 0, repetition_count: 0 })
+            }
             PinSource::Retained(generation) => Some(generation),
         }
+    }
+
+    /// Whether the job resumes one that had other hosts.
+    pub fn has_new_hosts(&self) -> bool {
+        matches!(self.pin_source, PinSource::Retained(Generation { repetition_count: 0, .. }))
     }
 
     pub fn is_resumption(&self) -> bool {
