@@ -177,6 +177,13 @@ The processes shared a machine at load averages of 40 to 100, which probably hid
 
 At 2 Mbit/s, 24 simulated nodes answered 500 a second at a p99 of 0.11 s, and 12 nodes 1,000 a second, with writes at a median of 0.1 s.
 
+### Two corrections
+
+In the storm at full size, about half of the queries were refused although they would have finished within seconds. One refusal lowered the limit to 1 s, so that each later burst of panels caused more.
+While a link is down, a query now waits for 10 s, and a refusal lowers no limit.
+
+A query of 3 s took a median of 37 s beside long transfers, instead of 6.6 s. The probable cause is the oldest flow's two thirds of a link, so links now give it a fifth only. Neither correction was measured.
+
 ## Open
 
 - On links so slow that eight jobs lengthen the pins, the idle time is overestimated. Until it has risen, the window holds the rate at half of the capacity, as at 50 a second above.

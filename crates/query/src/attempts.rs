@@ -276,7 +276,13 @@ impl<'a> QueryRun<'a> {
         record_wait(&self.steps, "identical statements", self.join_deadline.wait_for_burst()).await;
         let prediction =
             Prediction { shape: self.shape, seconds: attempt.planned.prediction.work_seconds };
-        let admission = permit.admit_job(self.priority, prediction, has_started);
+        let mesh = &self.node.mesh;
+        let has_outage = || {
+            let state = mesh.get_link_state();
+            let mut links = state.get_topology().get_links().iter();
+            links.any(|link| !state.is_link_up(link.source, link.target))
+        };
+        let admission = permit.admit_job(self.priority, prediction, has_started, has_outage);
         let cost = record_wait(&self.steps, "admission", admission).await.map_err(name_node)?;
         self.attempt_count += 1;
         let planning_time = start_time.elapsed();

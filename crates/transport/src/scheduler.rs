@@ -25,7 +25,8 @@ const BYTES_PER_BACKGROUND_BYTE: i64 = 9;
 const SCALE: ServiceScale = ServiceScale {
     first_level_amount: 512,
     level_growth: 8,
-    long_amount: 256 << 10,
+    // A flow's bytes on one link say too little about its size to prefer the oldest further.
+    long_amount: u64::MAX,
     max_surplus: 2 << 20,
     max_turn: u64::MAX,
 };

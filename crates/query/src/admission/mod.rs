@@ -40,6 +40,8 @@ const MAX_BURST_SECONDS: f64 = 60.0;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Applies to a query that waits only for the pin window, outside an overload.
 const BURST_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Replaces both while a node or a link is down. Faults slow jobs for seconds, which is no overload.
+const OUTAGE_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A job that outlasts its work and that of the jobs ahead by this much waits for something else.
 const EXPIRY_FACTOR: f64 = 2.0;
@@ -155,6 +157,7 @@ impl QueryPermit {
         priority: Priority,
         prediction: Prediction,
         has_started: bool,
+        has_outage: impl Fn() -> bool,
     ) -> Result<CostClass> {
         self.priority = Some(priority);
         let (share, start_time) = (priority.get_share(), Instant::now());
@@ -184,9 +187,13 @@ impl QueryPermit {
                 break;
             }
             if let Some(cause) = load.find_refusal_cause(share, estimate, start_time.elapsed()) {
-                let cost = CostClass::from_seconds(estimate.admitted_seconds);
-                load.refusal_times.retain(|_, time| time.elapsed() < OVERLOAD_DURATION);
-                load.refusal_times.insert((share, cost), Instant::now());
+                if !has_outage() {
+                    let cost = CostClass::from_seconds(estimate.admitted_seconds);
+                    load.refusal_times.retain(|_, time| time.elapsed() < OVERLOAD_DURATION);
+                    load.refusal_times.insert((share, cost), Instant::now());
+                } else if start_time.elapsed() < OUTAGE_QUEUE_TIMEOUT {
+                    continue;
+                }
                 load.waiters.remove(&self.sequence);
                 return Err(Error::new(SqlState::OVERLOADED, cause));
             }

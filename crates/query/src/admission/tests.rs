@@ -28,7 +28,7 @@ impl Coordinator {
         let share = Share::new(SharePriority::Normal, role_index);
         let (priority, mut permit) =
             (self.ids.assign_priority(1000, share), self.admission.reserve_slot(share, false)?);
-        let cost = permit.admit_job(priority, prediction, false).await?;
+        let cost = permit.admit_job(priority, prediction, false, || false).await?;
         self.admission
             .clone()
             .record_rank(self.ids.generate_id(priority), cost, true)
@@ -87,7 +87,7 @@ async fn a_measurement_replaces_a_prediction_that_is_too_high() {
     let priority = coordinator.ids.assign_priority(1000, Share::new(SharePriority::Normal, 0));
     for expected_seconds in [1.0, 0.002] {
         let mut permit = coordinator.admission.reserve_slot(priority.get_share(), false).unwrap();
-        let cost = permit.admit_job(priority, prediction, false).await.unwrap();
+        let cost = permit.admit_job(priority, prediction, false, || false).await.unwrap();
         assert_eq!(cost, CostClass::from_seconds(expected_seconds));
         let rank = coordinator.admission.clone().record_rank(
             coordinator.ids.generate_id(priority),
@@ -98,4 +98,19 @@ async fn a_measurement_replaces_a_prediction_that_is_too_high() {
     }
     let load = coordinator.admission.load.lock();
     assert_eq!((load.pin_window.count_jobs(), load.jobs.len()), (0, 18));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_outwaits_the_jobs_that_an_outage_has_slowed() {
+    let coordinator = Coordinator::new();
+    let slow_queries = coordinator.start_queries(32, HEAVY).await;
+    let priority = coordinator.ids.assign_priority(1000, Share::new(SharePriority::Normal, 0));
+    let mut permit = coordinator.admission.reserve_slot(priority.get_share(), false).unwrap();
+    let finish_queries = async {
+        sleep(Duration::from_secs(2)).await;
+        drop(slow_queries);
+    };
+    let (result, ()) =
+        tokio::join!(permit.admit_job(priority, HEAVY, false, || true), finish_queries);
+    result.unwrap();
 }
