@@ -18,6 +18,8 @@ const LOAD_IMBALANCE: f64 = 2.2;
 const DEPTH_RATIO: f64 = 1.4;
 /// The headers of a step's message, its frame, TLS and TCP.
 const STEP_OVERHEAD_BYTES: f64 = 120.0;
+/// Senders deal the rows of very frequent keys to all waves, which bounds the stalls.
+const MAX_STALL_RATIO: f64 = 2.0;
 const MAX_WAVE_COUNT: f64 = 512.0;
 
 #[derive(Clone, Copy)]
@@ -79,11 +81,14 @@ impl Network<'_> {
         let (latency_seconds, hop_count) = self.measure_shuffle_path(senders, receivers);
         let wave_count = self.choose_wave_count(busy_seconds, hop_count);
         let step_seconds = STEP_OVERHEAD_BYTES / self.link_rate + busy_seconds / wave_count;
+        // The rows of a key travel in one wave, so few keys make the steps unequal.
+        let stall_ratio = (4.0 * size.greatest_share * wave_count).sqrt().min(MAX_STALL_RATIO);
+        let stall_seconds = stall_ratio * busy_seconds * f64::from(senders.len() > MAX_CUT_COUNT);
         Transfer {
             collective: None,
             total_bytes: size.sent_bytes,
             known_share: size.known_share,
-            latency_seconds: latency_seconds + hop_count * step_seconds,
+            latency_seconds: latency_seconds + hop_count * step_seconds + stall_seconds,
             busy_seconds,
             is_duplex: false,
             slack_bytes: 0.0,
