@@ -10,7 +10,7 @@ use std::rc::Rc;
 use cutwise_algebra::{Join, JoinKey, Lookup, Plan, Scan, ScanColumn, SizeLimit};
 use cutwise_expression::Expr;
 use cutwise_topology::Direction;
-use cutwise_types::{NodeId, TableId};
+use cutwise_types::{NodeId, NodeSet, TableId};
 
 use crate::alternative::{PlanAlternative, PlanAlternatives, compute_hash};
 use crate::context::Setup;
@@ -142,8 +142,15 @@ pub fn create_lookup(
         columns.map(|column| column.estimate.estimate_bytes(row_count)).sum()
     };
     let value_bytes = estimate_value_bytes(slice_row_count / node_count);
-    let mut rate = planner.context.graph.get_cut_capacity(home, &requester.nodes);
     let has_one_requester = requester.nodes.len() == 1;
+    // The only neighbour of a home has its replica, which serves several requesters over more links.
+    let server = match planner.context.graph.get_outgoing_edges(home) {
+        [link] if !has_one_requester => link.target,
+        _ => home,
+    };
+    let mut remote_requesters = NodeSet::clone(&requester.nodes);
+    remote_requesters.remove(home);
+    let mut rate = planner.context.graph.get_cut_capacity(server, &remote_requesters);
     if has_one_requester {
         let request_bytes =
             (profile.estimate_bytes(request_count) - estimate_value_bytes(request_count)).max(0.0);
