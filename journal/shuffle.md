@@ -16,7 +16,7 @@ Seed 1 served for tuning. Seed 9041 was drawn afterwards.
 | Greatest of uniform groups | 654 | 139 | 636 | 127 |
 | Window | 597 | 142 | 596 | 129 |
 | Band without a key | 2,131 | 142 | 1,678 | 131 |
-| Band with a key of 200 values | 874 | 142 | 569 | BANDKEY |
+| Band with a key of 200 values | 874 | 142 | 569 | 265 |
 
 Apart from the 124, the figures of seed 1 precede the choice of the step size below. With 1,000 rows a node on the grid, the join went from 449 to 183 and the band from 773 to 184.
 The groups there stayed with a `Reduce`, and took 236 rounds instead of 200, which we did not explain. The line is bound by distance, and its join is unchanged.
@@ -60,7 +60,7 @@ and so has the gaps of a sorted list. Two pinned sets of 2 million keys move 1.0
 Text keys, and keys with a large common divisor, do not gain.
 
 The rows of one key share a wave. A sender deals a key that is frequent among its own rows to all waves. But 200 equally frequent keys made the steps unequal, and took 265 rounds, where ranges of time take half.
-The planner now prices that.
+The planner now prices that; the table above precedes it.
 
 ## What it replaced
 
@@ -84,7 +84,10 @@ The rows with the full-size workload's names use its meters, registry and invoic
 | The shuffle | `load_per_meter_model` | 3,421 | 2,819 |
 | | `billing_reconciliation` | 2,350 | 2,119 |
 | | `debt_per_region` | 2,097 | 2,090 |
-LOOKUPROW| The keys of all edges leave at once | A path of eight pinned tables, whose busiest link needs about 310 rounds | 620 | 389 |
+| A lookup is priced at the replica of a home with one link | `load_per_meter_model` | 2,819 | 1,506 |
+| That, with the planner's other changes of the same time | `billing_reconciliation` | 2,119 | 1,925 |
+| | `debt_per_region` | 2,090 | 1,764 |
+| The keys of all edges leave at once | A path of eight pinned tables, whose busiest link needs about 310 rounds | 620 | 389 |
 | One bound for each operand replaces a minimum and a maximum for each key | A sum of products of two pinned tables | 585 | 586 |
 
 The last gained nothing there, because that plan is a `Lookup` of whole rows. A test shows that the extremes are gone from a factored plan; its rounds were not measured.
@@ -92,8 +95,8 @@ A band's second end is no longer sent. Size reports allow for a batch's headers,
 
 ## What stands in the way
 
-- **Tables behind one link.** The registry's rows cross its only link at their entropy, 21 bits each. The limit assumes 5 bits, by a static function and set reconciliation, which is not built. The neighbour has a replica and three
-  more links, so running the whole scan there would gain up to a factor of 3 for all three queries.
+- **Tables behind one link.** A shuffle sends the registry's rows over its only link at their entropy, 21 bits each. The limit assumes 5 bits, by a static function and set reconciliation, which is not built. The neighbour has a replica and three
+  more links, so running the whole scan there would gain up to a factor of 3. Only a `Lookup` does that.
 - **No priority within a query.** In `billing_reconciliation`, 343 kB of keys on the critical path share the invoices' link with 834 kB that are needed last.
 - **A `Reduce` does not stream into its `Broadcast`.** That is not built. It would gain up to a factor of 2 where every node has most keys.
 - `count(DISTINCT customer) ... GROUP BY day` still sorts by its first column instead of its widest.
