@@ -176,6 +176,7 @@ The processes shared a machine at load averages of 40 to 100, which probably hid
 | 400 | 868 | 2,332 | 6 s | 0.52 s |
 
 At 2 Mbit/s, 24 simulated nodes answered 500 a second at a p99 of 0.11 s, and 12 nodes 1,000 a second, with writes at a median of 0.1 s.
+640 simulated nodes (`load 1 640 2000000 100`) answered 100 distinct small queries a second at a p99 of 0.22 s, with writes at a median of 0.19 s. Simulated times exclude CPU time.
 
 ### Two corrections
 
