@@ -52,3 +52,20 @@ The digest has 62 bits and not 128, because a second one would double those byte
   remote groups beside 0.85 million resident ones. At full size, the first attempt had measured 7.1 million beside about 6.5 million.
 - The honest estimate made the search switch to plans that hid it, twice. One aggregated again before the exchange, and so lost the count of remote rows. The other moved raw readings, because a region
   that was joined last left all feeders in the estimate. Columns now record the scans that they determine, so a filter on the region keeps an eighth of the feeders in any join order.
+
+## Results
+
+Each figure is one run. The second build also has other work of the same day, such as the shuffle to all nodes.
+
+| Case | Before | After | Method |
+| --- | --: | --: | --- |
+| The two-column join | 2.74 s, 605 kB | 0.17 s, 1 kB | 32 processes on a busy machine; the bytes are those of the busiest link |
+| 500 equal keys | 480 kB | 333 kB | The same. In simulation, the key filter alone took 161 rounds where moving the keys took about 300 |
+| 100 different keys | 484 kB | 317 kB | The same. The rewrite took 209 kB in that run |
+| A self-join whose `day` seemed local | 649 kB | 128 kB | The same |
+| `load_per_meter_model` | | 24 rounds, for a limit of 56 that assumes a transfer | 48 simulated nodes with 70 million readings |
+| `feeder_peaks_of_region` | 127 rounds | 104 rounds, in one attempt | The same. Not yet measured at full size |
+| 78 generated first runs over their reference time: median, 90%, worst | 1.26, 1.93, 3.9 | 1.26, 1.95, 5.1 | 64 simulated nodes, without CPU time; seeds 77301 and 77303, drawn afterwards |
+
+**The generated workloads did not gain overall.** Seven queries became over 15% faster, three of them by 1.7 to 2.6 times, and four slower. The worst, an as-of join, took 2,872 rounds instead of 1,510 with
+a plan that was predicted at 1,004. The second run also began after 130 s instead of 45, so more indexes existed and were folded beside its queries.
