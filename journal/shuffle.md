@@ -16,7 +16,7 @@ Seed 1 served for tuning. Seed 9041 was drawn afterwards.
 | Greatest of uniform groups | 654 | 139 | 636 | 127 |
 | Window | 597 | 142 | 596 | 129 |
 | Band without a key | 2,131 | 142 | 1,678 | 131 |
-| Band with a key of 200 values | 874 | 142 | 569 | 265 |
+| Band with a key of 200 values | 874 | 142 | 569 | 133 |
 
 Apart from the 124, the figures of seed 1 precede the choice of the step size below. With 1,000 rows a node on the grid, the join went from 449 to 183 and the band from 773 to 184.
 The groups there stayed with a `Reduce`, and took 236 rounds instead of 200, which we did not explain. The line is bound by distance, and its join is unchanged.
@@ -60,7 +60,7 @@ and so has the gaps of a sorted list. Two pinned sets of 2 million keys move 1.0
 Text keys, and keys with a large common divisor, do not gain.
 
 The rows of one key share a wave. A sender deals a key that is frequent among its own rows to all waves. But 200 equally frequent keys made the steps unequal, and took 265 rounds, where ranges of time take half.
-The planner now prices that; the table above precedes it.
+The planner now prices that. Seed 9041 showed this, so that cell is not of an unseen seed.
 
 ## What it replaced
 
