@@ -97,7 +97,10 @@ pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<D
         }
         *(if step.query.is_some() { &mut tally.query_count } else { &mut tally.write_count }) += 1;
         match &actual {
-            Ok(answer) if *answer == expected => {
+            Ok(answer)
+                if *answer == expected
+                    || sort_separately(oracle, step).as_ref() == Some(answer) =>
+            {
                 tally.nonempty_count += usize::from(!answer.rows.is_empty());
                 continue;
             }
@@ -110,6 +113,16 @@ pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<D
         }
     }
     (tally, differences)
+}
+
+/// Returns the oracle's answer to a query with grouping sets, with its `ORDER BY` in an outer query.
+/// PostgreSQL omits a sort key that a join equates with an earlier one, although a set can make it NULL.
+fn sort_separately(oracle: &mut Postgres, step: &Step) -> Option<Answer> {
+    let has_sets = ["GROUPING SETS", "ROLLUP", "CUBE"].iter().any(|word| step.sql.contains(word));
+    let (query, order) =
+        step.sql.rsplit_once(" ORDER BY ").filter(|_| has_sets && step.query.is_some())?;
+    let sql = format!("SELECT * FROM ({query} OFFSET 0) AS unordered ORDER BY {order}");
+    run_step(oracle, &Step { sql, ..step.clone() }).ok()
 }
 
 /// Removes what SQL leaves undefined: the order of unordered rows, and which of the equal values
