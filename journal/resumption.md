@@ -60,3 +60,21 @@ The small output of a long pipeline therefore goes to the replicas. A rank that 
 It found no wrong answer. On nodes of 64 MiB, one join failed 34 times in a row on its snapshot, and took 52 s instead of 3. That happened once, and was not reproduced. The likely cause: a moved rank always sent
 digests first, and a job fails if both ends have evicted such a payload. Only the first generation on new hosts now does that, and repeated failures on the same hosts end in a new plan and snapshot.
 Ranks also kept computing for 8 s after the death of their coordinator.
+
+## Measurements
+
+Processes in network namespaces, with links of 2 Mbit/s and 5 ms, and a write a second on each node. The machine also ran the test suite, at a lower priority. Every answer was checked. "Before" is `5bf324ca`.
+
+| One silent crash at 70% of a 15 MB gather, 64 nodes, alternately | Before: calm, with the crash | After |
+| --- | --- | --- |
+| Seed 71 | 20.8, 23.7 s | 20.9, 21.9 s |
+| Seed 72 | 17.3, 35.3 s | 17.7, 21.9 s |
+| Seed 73 | 13.9, 26.3 s | 15.1, 17.0 s |
+
+| A crash every 10 s; four queries, one run each: p50, slowest | Calm | Before | After | 1.5 times calm plus 3 s |
+| --- | --- | --- | --- | --- |
+| That gather, seed 75 | 14.0, 22.8 s | None finished | 29.3, 43.8 s | 24.0, 37.1 s |
+| Hashing on 16 nodes whose work differs up to 30 times, seed 74 | 13.7, 14.2 s | One finished | 14.5, 26.1 s | 23.6, 24.3 s |
+
+Both miss their target. The gather keeps trees that were packed for the whole mesh, and the flow halts near a silent node until it is detected; we did not separate the two. A rank that is lost while it computes starts again,
+which probably explains the slowest hashing query. Those nodes were not bound to one core each. Moving a rank off a node that is slow but alive is not built.
