@@ -215,4 +215,7 @@ What stands in the way is the time of joins on a holder index when replicas stan
 2. One failed registration call ends a home's registrations until the next epoch, so its new keys stay pending in every query.
 3. The leader's directory, or a replica's copy of the epoch, is missing, and queries wait for a refresh.
 
+A small trial speaks against the first as the whole cause. On 96 small nodes with calm writes and four nodes killed, `load_per_region` took 0.30 s instead of 0.24 s for 40 s, with no more bytes. That trial had no failed
+or lossy links, no storm of writes and no screens.
+
 Queries without a join take 2 s there, against a limit of 0.28 s, so the panels' target would be missed even then.

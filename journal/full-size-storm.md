@@ -206,7 +206,7 @@ Of 9234 answerable panels in the storm, 4812 have a baseline on the damaged mesh
 
 Wrong answers: 0. Other misses: 10317.
 
-Nearly all misses are `53000`, and they occur on the damaged mesh without further faults too. There, panels that join through a holder index took 3 to 8 s, and the others 2 s. From reading the code: a replica
+Nearly all misses are `53000`, and they occur on the damaged mesh without further faults too. There, panels that join through a holder index took 3 to 8 s, and the others 2 s. Our guess from reading the code, which [the next run](full-size-shuffle.md#storm-scenario-5) did not confirm: a replica
 has none of its home's registered keys, so its guess is wrong in nearly every query. The leader then sent every shared key since the epoch to all ranks, and the plan ran a second time. Admission measured those bytes, and refused.
 
 ## Restoration (scenario 6)

@@ -191,8 +191,8 @@ async fn announce_changes(
     Ok(Changes { announcement, report, child_reports, private_entries: private_entries.flatten() })
 }
 
-/// A correction has every shared key that was registered since the epoch, and each query needs one
-/// while a replica stands in for a home. So a child gets only the entries of its subtree.
+/// A correction has every shared key that was registered since the epoch, so a child gets only the
+/// entries of its subtree.
 async fn forward_announcement(
     channel: &Communicator,
     tree: &Tree,
