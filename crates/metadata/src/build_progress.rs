@@ -137,10 +137,16 @@ impl Metadata {
     ) -> Error {
         let mut publications = self.publications.subscribe();
         loop {
-            if let Some(error) = self.find_long_build(&is_selected, get_max_wait()) {
+            let max_wait = get_max_wait();
+            if let Some(error) = self.find_long_build(&is_selected, max_wait) {
                 return error;
             }
-            publications.changed().await.expect("`self` has the sender");
+            // A slice can take longer than estimated, and publishes nothing meanwhile.
+            tokio::select! {
+                biased;
+                change = publications.changed() => change.expect("`self` has the sender"),
+                () = tokio::time::sleep(max_wait), if !max_wait.is_zero() => {}
+            }
         }
     }
 }
