@@ -146,8 +146,9 @@ impl QueryRun<'_> {
                 sleep(estimate_duration().saturating_sub(start_time.elapsed())).await;
             }
         };
-        let get_max_wait =
-            || self.get_time_limit().saturating_sub(self.request.origin.start_time.elapsed());
+        // The query must still have the time to run after its wait.
+        let wait_limit = self.get_time_limit().saturating_sub(self.request.options.max_query_time);
+        let get_max_wait = || wait_limit.saturating_sub(self.request.origin.start_time.elapsed());
         let refusal = tokio::select! {
             biased;
             () = wait_for_plan_duration => None,
