@@ -137,6 +137,7 @@ pub enum CatalogChange {
         version: u64,
         nodes: NodeSet,
     },
+    Replicated(crate::ReplicatedChange),
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -182,7 +183,10 @@ impl CatalogSnapshot {
         match change {
             CreateTable { schema, if_not_exists } => self.create_table(schema, *if_not_exists),
             DropTable { name, if_exists, cascade } => match self.tables.remove(name) {
-                Some(_) => self.drop_dependent_objects(name, *cascade),
+                Some(table) => {
+                    self.replicated.tables.remove(&table.id);
+                    self.drop_dependent_objects(name, *cascade)
+                }
                 None => {
                     require(*if_exists, SqlState::UNDEFINED_TABLE, describe_missing("table", name))
                 }
@@ -210,6 +214,7 @@ impl CatalogSnapshot {
             }
             AssignClusterId(_) => Ok(()),
             Access(change) => self.change_access(change),
+            Replicated(change) => self.apply_replicated_change(change),
             DropRole { name, if_exists } => {
                 self.access.remove_role(name);
                 let is_valid = self.roles.remove(name).is_some() || *if_exists;
@@ -256,7 +261,7 @@ impl CatalogSnapshot {
                 let previous_tables = self.tables.clone();
                 changes.iter().try_for_each(|change| self.apply_in_place(change))?;
                 for table in previous_tables.values() {
-                    if self.get_table_by_id(table.id).is_none() {
+                    if self.get_table_by_id(table.id).is_none() && !table.is_replicated() {
                         self.keep_dropped_table(table, *id);
                     }
                 }
@@ -312,6 +317,9 @@ impl CatalogSnapshot {
         }
         let table = TableSchema { id: self.next_table_id, ..schema.clone() };
         self.next_table_id.0 += 1;
+        if table.is_replicated() {
+            self.replicated.add_table(table.id);
+        }
         self.tables.insert(table.name.clone(), Arc::new(table));
         Ok(())
     }
@@ -423,7 +431,7 @@ impl CatalogSnapshot {
     }
 
     fn unpin_removed_nodes(&mut self, remaining_nodes: &NodeSet) -> Result<()> {
-        for (name, table) in &mut self.tables {
+        for (name, table) in self.tables.iter_mut().filter(|(_, table)| !table.is_replicated()) {
             let Some(pinned_nodes) = &table.pinned_nodes else { continue };
             let homes = pinned_nodes.intersection(remaining_nodes);
             let message = format!("table \"{name}\" would have no node left; drop it first");

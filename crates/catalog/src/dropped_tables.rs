@@ -42,7 +42,8 @@ impl CatalogSnapshot {
         let list_remaining_homes = |table: &TableSchema| {
             self.dropped_tables.contains_key(&table.id).then(|| self.list_homes(table))
         };
-        let tables = self.tables.values().map(|table| (table.id, list_remaining_homes(table)));
+        let tables = self.tables.values().filter(|table| !table.is_replicated());
+        let tables = tables.map(|table| (table.id, list_remaining_homes(table)));
         let transactions = self.prepared_transactions.values();
         let reserved_ids = transactions.flat_map(|prepared| prepared.list_reserved_table_ids());
         tables

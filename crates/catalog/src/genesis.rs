@@ -44,6 +44,7 @@ impl CatalogSnapshot {
             candidates: Arc::new(candidates),
             seals: BTreeMap::new(),
             recovery: Default::default(),
+            replicated: Default::default(),
             retired_nodes: no_nodes,
             next_table_id: TableId(1),
             access: AccessControl::default(),

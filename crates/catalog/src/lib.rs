@@ -10,6 +10,8 @@ mod change;
 mod confirmation;
 mod consensus;
 mod dropped_tables;
+#[cfg(test)]
+mod earlier_formats;
 mod file;
 mod flooding;
 mod founding;
@@ -22,6 +24,7 @@ mod lost_tables;
 mod name_locks;
 mod placement;
 mod recovery_state;
+mod replicated;
 mod seed_record;
 mod snapshot;
 mod stored_views;
@@ -41,6 +44,7 @@ pub use identity::{
 pub use name_locks::{DroppedName, NameLocks};
 pub use placement::MAX_CANDIDATE_COUNT;
 pub use recovery_state::{Handover, RecoveryChange, RecoveryState};
+pub use replicated::*;
 pub use seed_record::{SeedRecord, SeededFragment};
 pub use snapshot::{CatalogSnapshot, Role, ScramVerifier, Seal, View};
 pub use transactions::{PreparedTransaction, SchemaTransaction, TransactionStep};

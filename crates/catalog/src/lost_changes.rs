@@ -59,7 +59,7 @@ impl CatalogSnapshot {
         earlier
             .tables
             .values()
-            .filter(|table| self.is_table_id_skipped(table.id))
+            .filter(|table| self.is_table_id_skipped(table.id) && !table.is_replicated())
             .cloned()
             .collect()
     }

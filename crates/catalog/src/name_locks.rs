@@ -75,6 +75,7 @@ impl CatalogSnapshot {
     ) -> Result<()> {
         match (previous.has_relation(name), self.has_relation(name)) {
             _ if is_locked => drop(self.dropped_names.remove(name)),
+            (true, false) if previous.get_table(name).is_some_and(|old| old.is_replicated()) => {}
             (true, false) => {
                 let (version, nodes) = (self.version + 1, previous.list_name_users(name));
                 self.dropped_names.insert(name.to_owned(), DroppedName { version, nodes });

@@ -58,6 +58,8 @@ pub struct CatalogSnapshot {
     /// The free names that some nodes may still resolve to a dropped relation.
     #[serde(deserialize_with = "crate::file::decode_since_version_4")]
     pub dropped_names: BTreeMap<String, DroppedName>,
+    #[serde(deserialize_with = "crate::file::decode_since_version_6")]
+    pub replicated: crate::ReplicatedTables,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -68,6 +68,10 @@ impl SchemaTransaction {
 }
 
 impl PreparedTransaction {
+    pub(crate) fn get_changes(&self) -> &[CatalogChange] {
+        &self.transaction.changes
+    }
+
     pub(crate) fn list_reserved_table_ids(&self) -> impl Iterator<Item = TableId> {
         (self.table_ids.start.0..self.table_ids.end.0).map(TableId).chain(self.marker_table)
     }

@@ -16,7 +16,7 @@ pub struct TableSchema {
     /// Column indexes; empty if the table has no primary key.
     pub primary_key: Vec<usize>,
     pub foreign_keys: Vec<ForeignKey>,
-    /// `None` if the table has a fragment on every node.
+    /// `None` if the table has a fragment on every node. A replicated table has none on any.
     pub pinned_nodes: Option<NodeSet>,
     pub retention: Option<Retention>,
 }
@@ -31,6 +31,11 @@ pub struct ColumnSchema {
 }
 
 impl TableSchema {
+    /// Whether every node has a copy of all rows, which belong to no home.
+    pub fn is_replicated(&self) -> bool {
+        self.pinned_nodes.as_ref().is_some_and(NodeSet::is_empty)
+    }
+
     /// Returns the column by which segments are sorted: that of the retention, else the first
     /// timestamp, else the first date.
     pub fn find_time_column(&self) -> Option<usize> {
