@@ -21,7 +21,7 @@ use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::loss_warnings::{list_scanned_homes, track_incomplete_homes};
 use crate::settings::{
     APPLICATION_NAME, CONTENT_CACHE, FORCE_REPLANNING, FORCE_RESUMPTION, FORCE_STREAMING,
-    MAX_QUERY_TIME, QUERY_SHARING, UNAVAILABLE_TIMEOUT,
+    MAX_QUERY_TIME, PLAN_CACHE, QUERY_SHARING, UNAVAILABLE_TIMEOUT,
 };
 use crate::{ResultSet, Session, StatementResult, TransactionStatus};
 
@@ -315,6 +315,7 @@ impl Session {
                 "all" => CacheMode::All,
                 _ => CacheMode::On,
             },
+            caches_plans: settings.has_value(PLAN_CACHE, "on"),
             forces_replanning: settings.has_value(FORCE_REPLANNING, "on"),
             forces_resumption: settings.has_value(FORCE_RESUMPTION, "on"),
             forces_streaming: settings.has_value(FORCE_STREAMING, "on"),

@@ -61,7 +61,7 @@ pub async fn measure_query_load(
 }
 
 /// Returns the median and the 99th percentile.
-fn compute_percentiles(mut latencies: Vec<Duration>) -> [Duration; 2] {
+pub fn compute_percentiles(mut latencies: Vec<Duration>) -> [Duration; 2] {
     latencies.sort();
     [50, 99].map(|percent| latencies[latencies.len() * percent / 100])
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use cutwise_engine::{Outcome, Session, TestCluster};
+use cutwise_engine::{Outcome, ResultSet, Session, TestCluster};
 use cutwise_formats::{FileOptions, FileReader};
 use cutwise_topology::{Graph, Topology};
 use cutwise_trace::{PathStep, format_time};
@@ -23,13 +23,13 @@ use tokio_postgres::types::Type;
 /// The background work after a load starts within 30 s, and then builds indexes and fills slices.
 const SETTLING_TIME: Duration = Duration::from_secs(130);
 /// The indexes adapt to the writes with their next epoch.
-const WRITE_LEAD_TIME: Duration = Duration::from_secs(15);
+pub const WRITE_LEAD_TIME: Duration = Duration::from_secs(15);
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 /// About the 1,000 rows a second of the scenario `steady`.
 const WRITE_INTERVAL: Duration = Duration::from_millis(30);
 
-/// Runs the queries whose shape or class contains one of the comma-separated `filters`.
-pub async fn measure_trips(bundle: &Path, filters: &str) -> Result<()> {
+/// Returns a cluster with the rows of `bundle`, once its background work has finished.
+pub async fn start_cluster(bundle: &Path) -> Result<TestCluster> {
     let topology = Topology::read_file(&bundle.join(TOPOLOGY_FILE))?;
     let schema = std::fs::read_to_string(bundle.join("schema.sql"))?;
     let cluster = TestCluster::start(topology.clone(), &schema, 1).await?;
@@ -41,7 +41,12 @@ pub async fn measure_trips(bundle: &Path, filters: &str) -> Result<()> {
     try_join_all(topology.list_nodes().iter().map(load_node)).await?;
     nodes.iter().for_each(|node| node.mesh.set_shaping(true));
     sleep(SETTLING_TIME).await;
+    Ok(cluster)
+}
 
+/// Runs the queries whose shape or class contains one of the comma-separated `filters`.
+pub async fn measure_trips(bundle: &Path, filters: &str) -> Result<()> {
+    let cluster = start_cluster(bundle).await?;
     let mut queries: Vec<Query> = read_records(&bundle.join(QUERIES_FILE))?;
     queries.retain(|query| {
         let names = query.shape.iter().chain([&query.class]);
@@ -88,7 +93,7 @@ async fn load_fragments(
 }
 
 /// Takes the nodes' statements in turn. Returns only an error.
-async fn run_writes(cluster: &TestCluster, writes: Vec<Write>) -> Result<()> {
+pub async fn run_writes(cluster: &TestCluster, writes: Vec<Write>) -> Result<()> {
     let mut counts = BTreeMap::new();
     let number_write = |write: Write| {
         let count = counts.entry(write.node.clone()).and_modify(|count| *count += 1).or_insert(0);
@@ -107,6 +112,12 @@ fn open_session(cluster: &TestCluster, name: &str) -> Result<Session> {
     Ok(cluster.open_session(node.with_context(|| format!("the topology has no node {name}"))?))
 }
 
+pub fn check_answer(query: &Query, rows: &ResultSet) -> Result<()> {
+    let types = rows.columns.iter().filter_map(|column| Type::from_oid(column.data_type.get_oid()));
+    compare_answer(query, &rows.to_text_rows(), &types.collect_vec())
+        .map_err(|difference| anyhow!("wrong answer to query {}: {difference}", query.id))
+}
+
 /// Prints a table, and on the standard error each query's plan and trace.
 async fn run_queries(cluster: &TestCluster, queries: &[Query]) -> Result<()> {
     let graph = Graph::new(&cluster.genesis.topology);
@@ -123,10 +134,7 @@ async fn run_queries(cluster: &TestCluster, queries: &[Query]) -> Result<()> {
             }
         };
         let rounds = start_time.elapsed().as_secs_f64() / graph.get_round_seconds();
-        let types =
-            rows.columns.iter().filter_map(|column| Type::from_oid(column.data_type.get_oid()));
-        compare_answer(query, &rows.to_text_rows(), &types.collect_vec())
-            .map_err(|difference| anyhow!("wrong answer to query {}: {difference}", query.id))?;
+        check_answer(query, &rows)?;
 
         let coordinator =
             cluster.genesis.topology.find_node(&query.node).and_then(|node| cluster.get_node(node));

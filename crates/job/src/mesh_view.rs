@@ -21,6 +21,8 @@ pub(crate) fn find_host(hosts: &[(NodeId, NodeId)], rank: NodeId) -> NodeId {
 pub struct MeshView {
     /// The live links, and a virtual link from each unreachable hosted home to its host.
     pub graph: Graph,
+    /// Differs between the views of one node.
+    pub id: u64,
     key: ViewKey,
     central_tree: OnceLock<Option<Tree>>,
 }
@@ -62,7 +64,8 @@ impl MeshViewCache {
         let outages =
             Outages { replica_hosts: key.virtual_links.clone(), ..link_state.list_outages() };
         let graph = Graph::with_slow_links(&catalog.topology, &outages, &key.slow_links);
-        let view = Arc::new(MeshView { graph, key, central_tree: OnceLock::new() });
+        let id = views.first().map_or(0, |newest| newest.id + 1);
+        let view = Arc::new(MeshView { graph, id, key, central_tree: OnceLock::new() });
         views.truncate(1);
         views.insert(0, view.clone());
         view

@@ -27,7 +27,13 @@ impl Envelope {
             }
             _ => Mesh::send,
         };
-        send(mesh, host, Service::COLLECTIVE, class, encode_message(self))
+        let bytes = encode_message(self);
+        let channel = || match &self.body {
+            Body::Data(message) => Some(&message.channel),
+            _ => None,
+        };
+        tracing::trace!(channel = ?channel(), byte_count = bytes.len(), "sending");
+        send(mesh, host, Service::COLLECTIVE, class, bytes)
     }
 }
 

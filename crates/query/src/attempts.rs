@@ -29,6 +29,7 @@ use crate::executor::ExecutorState;
 use crate::feedback::{KnownSizes, ShapeFeedback};
 use crate::log::QueryLog;
 use crate::messages::{check_binding, create_unavailable_error, describe_replica_read};
+use crate::plan_cache::PlanCache;
 use crate::plan_feedback::PlanFeedback;
 use crate::planning::PlannedAttempt;
 use crate::sharing::JoinDeadline;
@@ -62,6 +63,7 @@ pub(crate) struct QueryRun<'a> {
     pub(crate) next_plan: Mutex<Option<(PlannedQuery, Arc<MeshView>)>>,
     pub(crate) size_log: &'a SizeLog,
     pub(crate) shape_feedback: &'a ShapeFeedback,
+    pub(crate) plan_cache: &'a PlanCache,
     pub(crate) steps: Arc<QueryRecorder>,
     pub(crate) join_deadline: JoinDeadline,
     query_log: &'a QueryLog,
@@ -137,6 +139,7 @@ impl<'a> QueryRun<'a> {
             next_plan: Mutex::default(),
             size_log: &executor.ranks.size_log,
             shape_feedback: &executor.shape_feedback,
+            plan_cache: &executor.plan_cache,
             steps: QueryRecorder::new(request.origin.start_time),
             join_deadline: JoinDeadline::default(),
             query_log: &executor.query_log,

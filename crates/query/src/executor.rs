@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::feedback::ShapeFeedback;
 use crate::log::QueryLog;
+use crate::plan_cache::PlanCache;
 use crate::setup::BackgroundSetups;
 use crate::sharing::{SharedRuns, run_shared_query};
 use crate::{
@@ -35,6 +36,7 @@ pub(crate) struct ExecutorState {
     pub admission: Arc<Admission>,
     pub query_log: QueryLog,
     pub shape_feedback: ShapeFeedback,
+    pub plan_cache: PlanCache,
     pub background_setups: BackgroundSetups,
     pub shared_runs: SharedRuns,
 }
@@ -52,6 +54,7 @@ impl Executor {
             admission,
             query_log: QueryLog::new(node.traces.clone()),
             shape_feedback: ShapeFeedback::default(),
+            plan_cache: PlanCache::default(),
             background_setups: BackgroundSetups::default(),
             shared_runs: SharedRuns::default(),
             node,
@@ -69,9 +72,10 @@ impl Executor {
     /// Returns the lines of `EXPLAIN`, or of `EXPLAIN ANALYZE` if `is_analyzed`.
     pub fn explain_query(
         &self,
-        request: QueryRequest,
+        mut request: QueryRequest,
         is_analyzed: bool,
     ) -> BoxFuture<'_, Result<Vec<String>>> {
+        request.options.caches_plans = false;
         let mode = if is_analyzed { Mode::ExplainAnalyze } else { Mode::Explain };
         Box::pin(async move { QueryRun::new(&self.state, &request, mode).explain(mode).await })
     }

@@ -8,6 +8,8 @@ mod feedback;
 mod log;
 mod messages;
 mod model_setup;
+mod parameters;
+mod plan_cache;
 mod plan_feedback;
 mod planning;
 mod preparation;
@@ -65,6 +67,8 @@ pub struct QueryOptions {
     pub max_query_time: Duration,
     pub planner: PlannerOptions,
     pub cache_mode: CacheMode,
+    /// Whether the plan may be that of an earlier query with other literals.
+    pub caches_plans: bool,
     /// Stops the first two plans at a random exchange, and perturbs the next. Off because it only
     /// wastes time; tests turn it on to change plans between stages (journal/stages.md).
     pub forces_replanning: bool,
@@ -84,6 +88,7 @@ impl Default for QueryOptions {
             max_query_time: Duration::from_secs(60),
             planner: PlannerOptions::default(),
             cache_mode: CacheMode::On,
+            caches_plans: true,
             forces_replanning: false,
             forces_streaming: false,
             forces_resumption: false,

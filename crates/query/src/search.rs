@@ -1,5 +1,6 @@
 //! Calls the planner, and decides whether its input is worth a sizing pass.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::QueryRun;
 use crate::feedback::{KnownSizes, SizeSource};
+use crate::plan_cache::RecordedStatistics;
 use crate::planning::classify_error;
 
 /// The time of a sizing pass beyond its round trip.
@@ -31,7 +33,8 @@ pub(crate) struct SearchInput<'a> {
     pub catalog: &'a Arc<CatalogSnapshot>,
     /// Has the current link loads.
     pub graph: Arc<Graph>,
-    statistics: Arc<StatisticsView>,
+    pub view_id: u64,
+    pub statistics: Arc<StatisticsView>,
     pub scans: Vec<FilteredScan>,
 }
 
@@ -102,6 +105,7 @@ impl QueryRun<'_> {
         SearchInput {
             catalog,
             graph: Arc::new(view.build_loaded_graph(&self.node.mesh.get_link_state())),
+            view_id: view.id,
             statistics: Arc::new(StatisticsView { metadata: self.metadata.clone(), setup_policy }),
             scans: list_filtered_scans(&self.request.plan, &|table| self.metadata.get_table(table)),
         }
@@ -120,7 +124,7 @@ impl QueryRun<'_> {
         seconds / self.estimate_sizing_seconds(graph)
     }
 
-    fn estimate_sizing_seconds(&self, graph: &Graph) -> f64 {
+    pub(crate) fn estimate_sizing_seconds(&self, graph: &Graph) -> f64 {
         let latencies = graph.get_latencies(self.node.id);
         let latencies = self.homes.iter().map(|home| latencies[home.index()]);
         let latency_seconds = latencies.filter(|latency| latency.is_finite()).fold(0.0, f32::max);
@@ -159,11 +163,7 @@ impl QueryRun<'_> {
         input: &SearchInput<'_>,
         sizes: KnownSizes,
     ) -> JobResult<PlannedQuery> {
-        let (node, catalog, plan) =
-            (self.node.clone(), input.catalog.clone(), self.request.plan.clone());
-        let (graph, statistics, seed) =
-            (input.graph.clone(), input.statistics.clone(), self.route_seed);
-        let feedback = self.retrier.get_feedback();
+        let (feedback, start_time) = (self.retrier.get_feedback(), Instant::now());
         let sizes = sizes.add_feedback(feedback);
         let mut options = self.request.options.clone();
         options.planner.speculative_arithmetic = feedback.allows_speculative_arithmetic;
@@ -177,9 +177,18 @@ impl QueryRun<'_> {
         }
         options.planner.failed_prefix_count = sizes.failed_prefix_count;
         options.planner.is_conservative = sizes.corrections.is_conservative;
+        let key = self.create_search_key(input, &options, &sizes);
+        if let Some(planned) = key.as_ref().and_then(|key| self.find_cached_plan(key, input)) {
+            self.record_step(start_time, "Planning, from the cache".to_owned());
+            return Ok(planned);
+        }
+        let (node, catalog, plan) =
+            (self.node.clone(), input.catalog.clone(), self.request.plan.clone());
+        let (graph, statistics, seed) =
+            (input.graph.clone(), input.statistics.clone(), self.route_seed);
         let measured_scans = sizes.list_measured_scans(&input.scans);
         let cancellation = CancellationToken::new();
-        let (_guard, start_time) = (cancellation.clone().drop_guard(), Instant::now());
+        let _guard = cancellation.clone().drop_guard();
         let planned = run_compute(move || {
             let check_cancellation = || {
                 yield_if_preempted();
@@ -189,11 +198,13 @@ impl QueryRun<'_> {
                 }
             };
             let get_schema = |table: TableId| catalog.get_table_by_id(table).cloned();
+            let statistics =
+                RecordedStatistics { statistics: &*statistics, reads: RefCell::default() };
             let context = PlanningContext {
                 coordinator: node.id,
                 graph: &graph,
                 topology: &catalog.topology,
-                statistics: &*statistics,
+                statistics: &statistics,
                 get_schema: &get_schema,
                 time_budget: options.max_query_time,
                 memory_bytes: node.resources.memory.get_limit_bytes(),
@@ -205,10 +216,14 @@ impl QueryRun<'_> {
                 needs_explanation: true,
                 check_cancellation: &check_cancellation,
             };
-            plan_query(&plan, &context)
+            Ok((plan_query(&plan, &context)?, statistics.reads.into_inner()))
         })
         .await;
         self.record_step(start_time, "Planning".to_owned());
-        planned.map_err(classify_error)
+        let (planned, metadata_reads) = planned.map_err(classify_error)?;
+        if let Some(key) = key {
+            self.cache_plan(key, input, &planned, metadata_reads);
+        }
+        Ok(planned)
     }
 }

@@ -11,20 +11,42 @@ const SMALL_MESSAGE_BYTES: f64 = 250.0;
 
 /// Two paths are tied if their delays differ by less than this share of the last edge's delay.
 const TIE_TOLERANCE: f32 = 0.05;
+/// A repaired tree takes a new link only if that saves this many times the link's delay.
+const NEW_LINK_PRICE: f32 = 3.0;
 
 impl Graph {
     /// Returns a shallow tree that connects `terminals` to `root`, or `None` if one is unreachable.
     pub fn build_shallow_tree(&self, root: NodeId, terminals: &NodeSet, seed: u64) -> Option<Tree> {
-        let demand = Demand {
-            root,
-            terminals,
-            direction: Direction::ToRoot,
-            terminal_bytes: SMALL_MESSAGE_BYTES,
-            total_bytes: SMALL_MESSAGE_BYTES,
-            terminal_shares: &[],
-        };
+        let demand = create_small_demand(root, terminals);
         let model = CostModel::new(self, &demand);
         Some(model.build_tree(&grow_shallow_tree(&model, seed)?))
+    }
+
+    /// Returns a tree of this graph that connects `terminals` to the root of `tree`, and keeps its links
+    /// unless that is a long detour. Returns `None` if the root or a terminal is unreachable.
+    pub fn repair_tree(&self, tree: &Tree, terminals: &NodeSet) -> Option<Tree> {
+        if !self.get_nodes().contains(tree.root) {
+            return None;
+        }
+        let demand = create_small_demand(tree.root, terminals);
+        let model = CostModel::new(self, &demand);
+        let search = grow_tree(self, tree.root, terminals, |index| {
+            let edge = &self.get_edges()[index];
+            let is_kept = tree.get_parent(edge.target) == Some(edge.source);
+            (model.delays[index], if is_kept { 0.0 } else { NEW_LINK_PRICE * model.delays[index] })
+        });
+        Some(model.build_tree(&model.load_tree(&search.edge_indexes)?))
+    }
+}
+
+fn create_small_demand(root: NodeId, terminals: &NodeSet) -> Demand<'_> {
+    Demand {
+        root,
+        terminals,
+        direction: Direction::ToRoot,
+        terminal_bytes: SMALL_MESSAGE_BYTES,
+        total_bytes: SMALL_MESSAGE_BYTES,
+        terminal_shares: &[],
     }
 }
 

@@ -43,6 +43,7 @@ mod outages;
 mod overload;
 mod pin_order;
 mod pinned_transfers;
+mod plan_cache;
 mod privileges;
 mod range_joins;
 mod readable_nodes;
