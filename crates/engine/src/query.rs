@@ -125,6 +125,7 @@ impl Session {
         let sharing_scope = self.find_sharing_scope(&tables).filter(|_| !records_reads);
         let mut request = QueryRequest { sharing_scope, ..self.build_request(plan).await? };
         request.options.summarizes_rows = records_reads;
+        request.options.narrows_fences = true;
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
         let (bound, view_names) = (request.catalog.clone(), request.view_names.clone());
         let query = self.node.executor.run_query(request);
@@ -320,6 +321,7 @@ impl Session {
             forces_resumption: settings.has_value(FORCE_RESUMPTION, "on"),
             forces_streaming: settings.has_value(FORCE_STREAMING, "on"),
             summarizes_rows: false,
+            narrows_fences: false,
         };
         let mut origin = self.describe_statement();
         origin.is_plan_visible = self.authorize_estimates(&plan).is_ok();

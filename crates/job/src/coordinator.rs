@@ -8,6 +8,7 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_operators::Relation;
 use cutwise_runtime::sleep_excluding_pauses;
 use cutwise_segment::TableSnapshot;
+use cutwise_storage::ReadFilter;
 use cutwise_topology::Tree;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 use parking_lot::Mutex;
@@ -51,6 +52,9 @@ pub struct Job<'a> {
     pub view_names: &'a [String],
     /// Whether the fragments' snapshots must be consistent with each other.
     pub is_fenced: bool,
+    /// The snapshots are consistent only in the rows that this accepts. Use the default, which accepts
+    /// all, if a later statement may read them.
+    pub read_filter: ReadFilter,
     pub resumption: Resumption,
     /// Whether a rank sends a digest in place of a payload that the receiver has.
     pub caches_messages: bool,
@@ -286,6 +290,8 @@ impl Job<'_> {
             homes: self.homes.clone(),
             tables: self.tables.iter().map(|(table, _)| *table).collect(),
             pin_source,
+            read_filter: (pin_schedule.as_ref())
+                .map_or_else(Arc::default, |_| Arc::new(self.read_filter.clone())),
             pin_schedule,
             timeout_seconds: u32::try_from(self.timeout.as_secs() + 2).unwrap_or(u32::MAX),
             caches_messages: self.caches_messages,

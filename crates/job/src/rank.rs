@@ -453,6 +453,7 @@ impl RankTask {
                 error.into()
             }
         })?;
+        pin.fence.narrow(&header.read_filter);
         let fence = CountedFence { _fence: pin.fence, _token: node.fence_token.clone(), lease };
         let pin = RetainedPin::new(pin.position, pin.snapshots);
         retained.iter().for_each(|retained| retained.set_pin(pin.clone()));

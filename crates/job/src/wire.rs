@@ -1,8 +1,11 @@
 //! The messages of a job. The link handshake carries their format version.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cutwise_collective::Message;
 use cutwise_runtime::encode_message;
+use cutwise_storage::ReadFilter;
 use cutwise_transport::{Class, Mesh, ProcessId, Service};
 use cutwise_types::{NodeId, NodeSet, Result, TableId};
 use serde::{Deserialize, Serialize};
@@ -78,6 +81,8 @@ pub(crate) struct Header {
     pub pin_source: PinSource,
     /// `None` if the ranks need not fence.
     pub pin_schedule: Option<PinSchedule>,
+    /// The fences delay no insertion that this rejects.
+    pub read_filter: Arc<ReadFilter>,
     /// A rank that has not finished by then stops, which bounds the life of an orphan.
     pub timeout_seconds: u32,
     /// Whether a rank sends a digest in place of a payload that the receiver has.

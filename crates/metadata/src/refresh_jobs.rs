@@ -271,6 +271,7 @@ impl RefreshJobs<'_> {
             tables: tables.iter().map(|&table| (table, u64::MAX)).collect(),
             view_names: &[],
             is_fenced: false,
+            read_filter: Default::default(),
             resumption: Resumption::Never,
             caches_messages: true,
             summarizes_rows: false,

@@ -32,6 +32,7 @@ use crate::messages::{check_binding, create_unavailable_error, describe_replica_
 use crate::plan_cache::PlanCache;
 use crate::plan_feedback::PlanFeedback;
 use crate::planning::PlannedAttempt;
+use crate::read_filter::derive_read_filter;
 use crate::sharing::JoinDeadline;
 use crate::sizing::{SizingPass, StartedAttempt};
 use crate::{Admission, Measurements, QueryOutput, QueryRequest};
@@ -448,6 +449,7 @@ impl<'a> QueryRun<'a> {
                 .collect(),
             view_names: &self.request.view_names,
             is_fenced: !matches!(mode, Mode::Setup { .. }),
+            read_filter: derive_read_filter(options.narrows_fences.then_some(&self.request.plan)),
             resumption: match options.forces_resumption && self.attempt_count == 1 {
                 true => Resumption::Forced,
                 false => Resumption::AfterFault,

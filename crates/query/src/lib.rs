@@ -13,6 +13,7 @@ mod plan_cache;
 mod plan_feedback;
 mod planning;
 mod preparation;
+mod read_filter;
 mod replanning;
 mod search;
 mod setup;
@@ -79,6 +80,9 @@ pub struct QueryOptions {
     pub forces_resumption: bool,
     /// Whether to fill [`QueryOutput::row_summaries`].
     pub summarizes_rows: bool,
+    /// Whether the fences delay only the writes that can change this plan's result. It must be false
+    /// if anything else reads the snapshot.
+    pub narrows_fences: bool,
 }
 
 impl Default for QueryOptions {
@@ -93,6 +97,7 @@ impl Default for QueryOptions {
             forces_streaming: false,
             forces_resumption: false,
             summarizes_rows: false,
+            narrows_fences: false,
         }
     }
 }

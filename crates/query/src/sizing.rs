@@ -105,6 +105,7 @@ impl QueryRun<'_> {
                 tables,
                 view_names: &[],
                 is_fenced: false,
+                read_filter: Default::default(),
                 resumption: Resumption::Never,
                 caches_messages: false,
                 summarizes_rows: false,

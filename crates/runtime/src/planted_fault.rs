@@ -10,6 +10,7 @@ pub enum PlantedFault {
     DroppedPartial,
     StaleReplicaRead,
     MissingFence,
+    NarrowFence,
     UncheckedRegistration,
     LateJoin,
     TrustedLogCopy,
@@ -32,12 +33,13 @@ mod selection {
     use super::PlantedFault;
 
     const VARIABLE_NAME: &str = "CUTWISE_PLANTED_FAULT";
-    const FAULT_NAMES: [(&str, PlantedFault); 9] = [
+    const FAULT_NAMES: &[(&str, PlantedFault)] = &[
         ("skipped-sync", PlantedFault::SkippedSync),
         ("duplicate-partial", PlantedFault::DuplicatePartial),
         ("dropped-partial", PlantedFault::DroppedPartial),
         ("stale-replica-read", PlantedFault::StaleReplicaRead),
         ("missing-fence", PlantedFault::MissingFence),
+        ("narrow-fence", PlantedFault::NarrowFence),
         ("unchecked-registration", PlantedFault::UncheckedRegistration),
         ("late-join", PlantedFault::LateJoin),
         ("trusted-log-copy", PlantedFault::TrustedLogCopy),
@@ -49,7 +51,7 @@ mod selection {
         let (_, fault) = FAULT_NAMES.iter().find(|(name, _)| *name == value).unwrap_or_else(|| {
             panic!(
                 "{VARIABLE_NAME} is {value:?}, expected one of {:?}",
-                FAULT_NAMES.map(|pair| pair.0)
+                Vec::from_iter(FAULT_NAMES.iter().map(|pair| pair.0))
             )
         });
         Some(*fault)

@@ -63,7 +63,9 @@ fn check_rows(
     let mut database = Database::default();
     for &number in &snapshot {
         let is_possible = |write: &&WriteRecord| {
-            !write.is_refused() && write.start_time < query.end_time && is_in_scope(query, write)
+            !write.is_refused()
+                && write.start_time < query.end_time
+                && is_in_scope(query, number, write)
         };
         let write = history.writes.get(number).filter(is_possible);
         let write =
@@ -95,7 +97,7 @@ fn check_snapshot(
     let last_start_time = snapshot.last().map(|&number| history.writes[number].start_time);
     for (number, write) in history.writes.iter().enumerate() {
         if snapshot.contains(&number)
-            || !is_in_scope(query, write)
+            || !is_in_scope(query, number, write)
             || query.warned_homes.contains(write.node)
                 && history.restoration_time.is_none_or(|time| query.start_time < time)
                 && !has_surviving_copy(history, write, &lost_disks)
@@ -131,9 +133,12 @@ fn has_surviving_copy(history: &History, write: &WriteRecord, lost_disks: &NodeS
     })
 }
 
-fn is_in_scope(query: &QueryRecord, write: &WriteRecord) -> bool {
+fn is_in_scope(query: &QueryRecord, number: usize, write: &WriteRecord) -> bool {
     match query.shape {
         QueryShape::OneHome(home) => write.node == home,
+        QueryShape::Windows { windows, .. } => {
+            windows.iter().any(|&(start, end)| (start..end).contains(&number))
+        }
         _ => !query.is_local || write.node == query.node,
     }
 }

@@ -137,6 +137,11 @@ pub enum QueryShape {
     DistinctCount,
     /// Returns only the writes of one home, which a pattern selects.
     OneHome(NodeId),
+    /// Returns only the writes whose numbers are in one of two windows, with one scan or with two.
+    Windows {
+        windows: [(usize, usize); 2],
+        has_two_scans: bool,
+    },
 }
 
 impl QueryShape {
@@ -167,6 +172,15 @@ impl QueryShape {
                 return format!(
                     "SELECT {WRITE_ROW_TAG}, number, 0 FROM writes WHERE cutwise_node LIKE '%{index:03}'"
                 );
+            }
+            Self::Windows { windows, has_two_scans } => {
+                let scan = format!("SELECT {WRITE_ROW_TAG}, number, 0 FROM writes WHERE");
+                let [first, second] =
+                    windows.map(|(start, end)| format!("number >= {start} AND number < {end}"));
+                return match has_two_scans {
+                    true => format!("{scan} {first} UNION ALL {scan} {second}"),
+                    false => format!("{scan} {first} OR {second}"),
+                };
             }
         };
         format!("{query} UNION ALL SELECT {WRITE_ROW_TAG}, number, 0 FROM writes")
@@ -233,7 +247,10 @@ impl Database {
                     prices.for_each(|price| add_row(region, amount * price));
                 }),
                 QueryShape::AntiJoin if regions.is_empty() => add_row(meter, amount),
-                QueryShape::AntiJoin | QueryShape::DistinctCount | QueryShape::OneHome(_) => {}
+                QueryShape::AntiJoin
+                | QueryShape::DistinctCount
+                | QueryShape::OneHome(_)
+                | QueryShape::Windows { .. } => {}
             }
         }
         if let QueryShape::DistinctCount = shape {

@@ -60,6 +60,11 @@ fn shared_runs_keep_the_promises_of_each_statement() {
 }
 
 #[test]
+fn snapshots_keep_the_order_of_writes_that_pass_their_fences() {
+    check_simulation("--schedule=narrow-fences --seed-count=24");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn equal_seeds_give_equal_histories() {
     let run_seeds = || run_simulation("--seed-count=16", None).unwrap();
@@ -75,6 +80,7 @@ fn each_planted_fault_is_caught() {
         ("dropped-partial", "", "lacks acknowledged write"),
         ("stale-replica-read", "", "lacks acknowledged write"),
         ("missing-fence", "", "not one snapshot"),
+        ("narrow-fence", " --schedule=narrow-fences", "not one snapshot"),
         ("unchecked-registration", " --schedule=new-keys", "wrong answer"),
         ("late-join", " --schedule=shared-runs", "lacks acknowledged write"),
         ("trusted-log-copy", " --schedule=absent-node", "lacks acknowledged write"),

@@ -16,6 +16,7 @@ use crate::fragment::Fragment;
 use crate::local::LocalCopy;
 use crate::local::fences::FenceId;
 use crate::protocol::Request;
+use crate::read_filter::ReadFilter;
 use crate::recovery_hint::describe_joining_home;
 
 /// A candidate lets a query read an entry only this long after it arrived. So a home may leave a
@@ -113,6 +114,17 @@ impl Fence {
 
     pub(crate) fn add_holder(&mut self, node: NodeId, id: Option<FenceId>) {
         self.holders.extend(id.map(|id| (node, id)));
+    }
+
+    /// Lets the insertions pass that `filter` rejects, if this node is the home. Nothing may read the
+    /// pin's snapshots but through that filter.
+    pub fn narrow(&self, filter: &Arc<ReadFilter>) {
+        if let [(node, id)] = self.holders[..]
+            && node == self.copy.home
+            && !filter.tables.is_empty()
+        {
+            self.copy.fences.update_value(|fences| fences.narrow_fence(id, filter.clone()));
+        }
     }
 
     pub fn release(self) {}

@@ -387,6 +387,10 @@ impl PendingWrite {
     }
 
     async fn wait_for_fences(&self) {
+        {
+            let state = self.copy.read_state();
+            self.copy.fences.update_value(|fences| fences.advance_pins(&state, self.position));
+        }
         let check = |fences: &Fences| {
             let expiry = fences.find_blocking_expiry(self.position, Some(&self.tables));
             expiry.map_or(Readiness::Ready(()), Readiness::PendingUntil)

@@ -54,6 +54,61 @@ async fn a_satellite_link_delays_no_write_elsewhere_and_a_query_only_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fence_delays_exactly_the_insertions_that_pass_the_filters_of_its_query() {
+    let mut file = Topology::from_pairs(4, &[(0, 1), (0, 2), (2, 3)]).unwrap().to_file();
+    file.links[2].latency_ms = 55.0;
+    let schema =
+        "CREATE TABLE events (old INTEGER, id BIGINT, at TIMESTAMP, cause TEXT, kw NUMERIC(6, 2))";
+    let cluster = TestCluster::start(file.build_topology().unwrap(), schema, 1).await.unwrap();
+    cluster.run_sql(NodeId(0), "ALTER TABLE events DROP COLUMN old").await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let insert = "INSERT INTO events VALUES (5, '2020-06-01', 'wind', 1.5), (7, NULL, NULL, NULL)";
+    for (source, is_delayed) in [
+        ("events", true),
+        ("events WHERE id = 5", true),
+        ("events WHERE id = 6", false),
+        ("events WHERE id <> 5 AND 7 > id", false),
+        ("events WHERE id <> 5 AND 7 >= id", true),
+        ("events WHERE id IN (4, 6, 8)", false),
+        ("events WHERE id NOT IN (4, 6, 8)", true),
+        ("events WHERE id < 5.5", true),
+        ("events WHERE id = 6 OR cause LIKE 'w%'", true),
+        ("events WHERE id = 6 AND cause LIKE 'w%'", false),
+        ("events WHERE id = 7 AND cause = 'wind'", false),
+        ("events WHERE id = 7 AND cause IS NULL", true),
+        ("events WHERE (cause = 'ice') IS NOT TRUE", true),
+        ("events WHERE kw > 1.5", false),
+        ("events WHERE kw > 1", true),
+        ("events WHERE at >= DATE '2020-01-01' AND at < DATE '2020-06-01'", false),
+        ("events WHERE at BETWEEN '2020-01-01' AND '2020-06-01'", true),
+        ("events WHERE at > now() - INTERVAL '1 hour'", false),
+        ("events WHERE at::date = '2020-06-01'", true),
+        ("events a JOIN events b USING (cause) WHERE a.id = 4 AND b.id = 6", false),
+        ("events a JOIN events b USING (cause) WHERE a.id = 4", true),
+        ("(SELECT id FROM events ORDER BY id LIMIT 1) AS first WHERE id = 6", true),
+        (
+            "(SELECT id, rank() OVER (ORDER BY id) FROM events) AS ranked WHERE id = 6 AND rank = 1",
+            true,
+        ),
+    ] {
+        let query = format!("SELECT count(*) FROM {source}");
+        // The first run may gather statistics.
+        cluster.run_sql(NodeId(0), &query).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let run_query = cluster.run_sql(NodeId(0), &query);
+        let run_write = async {
+            sleep(Duration::from_millis(5)).await;
+            let start_time = Instant::now();
+            cluster.run_sql(NodeId(0), insert).await.unwrap();
+            start_time.elapsed()
+        };
+        let (result, write_time) = tokio::join!(run_query, run_write);
+        result.unwrap();
+        assert_eq!(write_time > Duration::from_millis(90), is_delayed, "{source}: {write_time:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_snapshot_with_an_early_pin_keeps_the_order_of_writes() {
     let cluster = start_with_satellite().await;
     // The first write is acknowledged 1.2 s after its start, so the offsets straddle both pins.

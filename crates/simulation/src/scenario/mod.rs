@@ -4,6 +4,7 @@
 //! spent on a cluster in a steady state.
 
 mod absent_node;
+mod narrow_fences;
 mod new_keys;
 mod operations;
 mod outages;
@@ -63,6 +64,8 @@ pub enum Schedule {
     NewKeys,
     /// No seed selects it.
     SharedRuns,
+    /// Queries whose filters reject some of the concurrent writes. No seed selects it.
+    NarrowFences,
     /// Nodes restart with `cluster_id` in their topology file. No seed selects it.
     RecoveryWithClusterId,
     /// A recovery that begins with backups on the disks of a write. No seed selects it.
@@ -88,6 +91,7 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
         Schedule::Outage => scenario.run_outage_schedule().await,
         Schedule::AbsentNode => scenario.run_absent_node_schedule().await,
         Schedule::NewKeys => scenario.run_new_key_schedule().await,
+        Schedule::NarrowFences => scenario.run_narrow_fence_schedule().await,
         Schedule::SharedRuns => scenario.run_shared_run_schedule().await,
         Schedule::Recovery | Schedule::RecoveryWithClusterId | Schedule::OldDisks => {
             scenario.run_recovery_schedule(schedule).await

@@ -22,9 +22,17 @@ impl Scenario {
         );
         retry_statement(|| async { Some(clients.run_sql(NodeId(0), &text).await?.map(drop)) })
             .await?;
+        self.run_bursts_between_faults(Self::start_identical_queries).await
+    }
+
+    /// Injects one fault at a time.
+    pub(super) async fn run_bursts_between_faults(
+        &mut self,
+        start_burst: fn(&mut Self),
+    ) -> Result<(), String> {
         let mut active_fault = None;
         for _ in 0..BURST_COUNT {
-            self.start_identical_queries();
+            start_burst(self);
             self.sleep_randomly(0..300).await;
             if let Some(fault) = active_fault.take_if(|_| self.random.random_bool(0.6)) {
                 self.repair_fault(&fault).await?;

@@ -124,7 +124,7 @@ impl Entry {
         self.get_staged_deletions().iter().map(|(_, set)| set)
     }
 
-    fn get_table_changes(&self) -> &[TableChange] {
+    pub fn get_table_changes(&self) -> &[TableChange] {
         match &self.change {
             Change::Configure { .. } | Change::Start { .. } => &[],
             Change::Write(changes) | Change::BulkWrite { changes, .. } => changes,

@@ -1,6 +1,7 @@
 //! The fences that queries hold on one copy.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_runtime::{PlantedFault, is_fault_planted};
@@ -8,7 +9,10 @@ use cutwise_types::{NodeId, TableId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::state::CopyState;
 use crate::Position;
+use crate::fragment::entry::Change;
+use crate::read_filter::{ChangedRows, ReadFilter};
 
 /// The counters of both nodes start again when their process does. Using both means that a late
 /// release cannot match a new fence after either node restarts.
@@ -29,7 +33,10 @@ pub(crate) struct Fences {
 struct FenceRecord {
     /// `None` fences every table.
     tables: Option<Vec<TableId>>,
+    /// The query has the same answer at this entry as at its pin.
     pinned_position: Position,
+    /// Present until an entry is found that may change the answer.
+    filter: Option<Arc<ReadFilter>>,
     expiry: Instant,
 }
 
@@ -51,9 +58,44 @@ impl Fences {
         let id = FenceId { number: self.next_number, requester };
         if !is_fault_planted(PlantedFault::MissingFence) {
             let tables = tables.map(<[_]>::to_vec);
-            self.fences.insert(id, FenceRecord { tables, pinned_position, expiry: now + lease });
+            let fence = FenceRecord { tables, pinned_position, filter: None, expiry: now + lease };
+            self.fences.insert(id, fence);
         }
         id
+    }
+
+    pub fn narrow_fence(&mut self, id: FenceId, filter: Arc<ReadFilter>) {
+        self.fences.entry(id).and_modify(|fence| fence.filter = Some(filter));
+    }
+
+    /// Moves the pin of each narrow fence over the plain writes up to `position` that cannot change its
+    /// query's answer. A pin stays before the first other entry, because later ones may depend on that.
+    pub fn advance_pins(&mut self, state: &CopyState, position: Position) {
+        let mut decoded_entries = BTreeMap::new();
+        for fence in self.fences.values_mut() {
+            let (Some(filter), Some(tables)) = (fence.filter.clone(), &fence.tables) else {
+                continue;
+            };
+            for entry in state.list_entries_after(fence.pinned_position).into_iter().flatten() {
+                let next_position = entry.compute_position(fence.pinned_position);
+                if next_position > position {
+                    break;
+                }
+                let may_change_answer = match &entry.change {
+                    Change::Write(changes) => {
+                        let decode_rows = || ChangedRows::from_changes(changes);
+                        let rows = decoded_entries.entry(next_position).or_insert_with(decode_rows);
+                        filter.may_accept_rows(tables, rows)
+                    }
+                    _ => true,
+                };
+                if may_change_answer {
+                    fence.filter = None;
+                    break;
+                }
+                fence.pinned_position = next_position;
+            }
+        }
     }
 
     pub fn add_untracked_fences(&mut self, remaining_lease: Duration) {

@@ -330,7 +330,10 @@ impl CopyState {
         Ok(fragment)
     }
 
-    fn list_entries_after(&self, position: Position) -> Option<impl Iterator<Item = &Arc<Entry>>> {
+    pub fn list_entries_after(
+        &self,
+        position: Position,
+    ) -> Option<impl Iterator<Item = &Arc<Entry>>> {
         let first_position = self.history.front().map_or(self.fragment.position, |first| first.0);
         let index =
             usize::try_from(position.sequence.checked_sub(first_position.sequence)?).ok()?;

@@ -1,4 +1,8 @@
-use cutwise_types::{Result, SqlState, TableId};
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use cutwise_storage::{Comparison, Pin, ReadFilter};
+use cutwise_types::{NodeId, Result, SqlState, TableId, Value};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
@@ -31,6 +35,51 @@ async fn fence_delays_only_the_writes_that_its_pin_leaves_out() {
     earlier_pin.fence.release();
     sleep_milliseconds(1).await;
     assert!(write.is_finished());
+}
+
+/// Returns a pin whose query reads only the keys below 10.
+async fn pin_low_keys(cluster: &Cluster, reader: NodeId) -> Pin {
+    let pin = cluster.pin_home(reader).await.unwrap();
+    let comparison = Comparison::new(0, Ordering::is_lt, Value::Integer(10));
+    pin.fence.narrow(&Arc::new(ReadFilter { tables: vec![(TABLE, vec![vec![comparison]])] }));
+    pin
+}
+
+#[tokio::test(start_paused = true)]
+async fn narrow_fence_delays_the_first_row_that_its_query_reads_and_all_later_ones() {
+    let cluster = Cluster::start(3).await;
+    let pin = pin_low_keys(&cluster, HOME).await;
+    for (table, key) in [(TABLE, 10), (OTHER_TABLE, 0), (TABLE, 11)] {
+        assert!(spawn_insert(&cluster, table, key).await.is_finished());
+    }
+    let writes = [spawn_insert(&cluster, TABLE, 9).await, spawn_insert(&cluster, TABLE, 12).await];
+    assert!(!writes.iter().any(JoinHandle::is_finished));
+    pin.fence.release();
+    sleep_milliseconds(1).await;
+    assert!(writes.iter().all(JoinHandle::is_finished));
+}
+
+#[tokio::test(start_paused = true)]
+async fn narrow_fence_delays_deletions_segments_and_batches_with_one_read_row() {
+    for (keys, is_deletion) in [(20..21, true), (100..50_000, false), (9..15, false)] {
+        let cluster = Cluster::start_seeded(3, 20..21).await;
+        let mut guard = cluster.get_store(HOME).begin_write().await.unwrap();
+        match is_deletion {
+            true => guard.delete_rows(&create_schema(TABLE), [0]),
+            false => guard.insert_rows(&create_schema(TABLE), create_batch(keys)),
+        }
+        let write = guard.append().await.unwrap();
+        let (start_time, _pin) = (Instant::now(), pin_low_keys(&cluster, HOME).await);
+        write.wait_for_acknowledgement().await.unwrap();
+        assert!(start_time.elapsed() >= LEASE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn narrow_fence_shortens_no_other_fence() {
+    let cluster = Cluster::start(3).await;
+    let _pins = [pin_low_keys(&cluster, HOME).await, cluster.pin_home(HOME).await.unwrap()];
+    assert!(!spawn_insert(&cluster, TABLE, 10).await.is_finished());
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,3 @@
+# Fences that delay only the writes that a query can read
+
+Results follow.
