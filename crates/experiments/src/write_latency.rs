@@ -9,9 +9,12 @@ use cutwise_runtime::set_simulated_disk_latency;
 use cutwise_topology::{Topology, TopologyKind};
 use cutwise_types::NodeId;
 use futures::future::try_join_all;
+use itertools::Itertools;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::query_load::compute_percentiles;
 
 const SCHEMA: &str = "CREATE TABLE readings (amount BIGINT)";
 const INSERT: &str = "INSERT INTO readings SELECT * FROM generate_series(1, 30)";
@@ -59,6 +62,13 @@ pub async fn measure_write_latency(seed: u64, node_count: usize) -> Result<()> {
         ] {
             measure_steady_state(seed, node_count, arrivals, query_rate).await?;
         }
+        println!("\n| Link delay, ms | Connections | Rows a statement | Rows a second | Median |");
+        println!("| ---: | ---: | ---: | ---: | ---: |");
+        for ((latency_ms, connection_count), row_count) in
+            [5.0, 40.0].into_iter().cartesian_product([1, 4, 16, 64]).cartesian_product([1, 30])
+        {
+            measure_one_home(seed, latency_ms, connection_count, row_count).await?;
+        }
         println!("\nA write after a silent crash of a candidate: {:?}", measure_crash(seed).await?);
         let refusal_count = count_refusals_after_isolations(seed).await?;
         println!("Isolations that leave a write in doubt: {refusal_count} of {ISOLATION_COUNT}");
@@ -71,7 +81,7 @@ pub async fn measure_write_latency(seed: u64, node_count: usize) -> Result<()> {
     }
 }
 
-async fn vary_disk_latency(seed: u64) -> Infallible {
+pub async fn vary_disk_latency(seed: u64) -> Infallible {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     loop {
         let milliseconds = SYNC_MILLISECONDS[random.random_range(0..SYNC_MILLISECONDS.len())];
@@ -144,6 +154,36 @@ async fn measure_steady_state(
         "| {arrivals:?} | {query_rate} | {median:.1?} | {p99:.1?} | {} |",
         byte_count / count as u64
     );
+    Ok(())
+}
+
+/// Each connection to one home sends its next `INSERT` within 5 ms of the reply to the previous one.
+async fn measure_one_home(
+    seed: u64,
+    latency_ms: f64,
+    connection_count: u64,
+    row_count: usize,
+) -> Result<()> {
+    const RUN_SECONDS: u32 = 4;
+    let mut file = Topology::generate(TopologyKind::Clique, 4, seed)?.to_file();
+    file.links.iter_mut().for_each(|link| link.latency_ms = latency_ms);
+    let cluster = TestCluster::start(file.build_topology()?, SCHEMA, seed).await?;
+    sleep(10 * SECOND).await;
+    let end_time = Instant::now() + RUN_SECONDS * SECOND;
+    let run_connection = async |index: u64| {
+        let (mut random, mut latencies) = (ChaCha8Rng::seed_from_u64(seed + index), Vec::new());
+        while Instant::now() < end_time {
+            let values = (0..row_count).map(|_| format!("({})", random.random::<i64>())).join(", ");
+            let text = format!("INSERT INTO readings VALUES {values}");
+            let time = Instant::now() + Duration::from_millis(random.random_range(0..=5));
+            latencies.push(time_statement(&cluster, NodeId(0), &text, time).await?);
+        }
+        anyhow::Ok(latencies)
+    };
+    let latencies = try_join_all((0..connection_count).map(run_connection)).await?.concat();
+    let rate = latencies.len() * row_count / RUN_SECONDS as usize;
+    let [median, _] = compute_percentiles(latencies);
+    println!("| {latency_ms} | {connection_count} | {row_count} | {rate} | {median:.0?} |");
     Ok(())
 }
 

@@ -98,6 +98,11 @@ impl Entry {
         matches!(self.change, Change::Configure { .. } | Change::Start { .. })
     }
 
+    /// Whether the entry is a write that needs no download.
+    pub fn is_inline_write(&self) -> bool {
+        matches!(self.change, Change::Write(_)) && self.list_segment_ids().next().is_none()
+    }
+
     pub fn inserts_rows(&self) -> bool {
         self.get_table_changes().iter().any(|change| !change.inserted.is_empty())
     }

@@ -1,17 +1,19 @@
 //! Sends the home's entries to one candidate.
 //!
-//! One request is in flight at a time and carries every entry appended meanwhile. Each candidate
-//! gets each entry at once, and the first reply confirms it. That hides a crash before it is
+//! A few small requests may be in flight. Beyond that, the next carries every entry appended meanwhile.
+//! Each candidate gets each entry at once, and the first reply confirms it. That hides a crash before it is
 //! detected, and puts an acknowledged entry on a third disk within about a round trip.
 //! On an idle home, a new entry first waits for a [ping](super::pings).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
 use cutwise_segment::SegmentId;
 use cutwise_transport::Class;
 use cutwise_types::{Error, NodeId, Result};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use tokio::time::Instant;
 
 use super::inspect_candidates;
@@ -20,6 +22,7 @@ use crate::Position;
 use crate::bulk::request_staging;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
 use crate::divergence::request_lineage;
+use crate::fragment::entry::TableChange;
 use crate::local::LocalCopy;
 use crate::local::id_sets::{SetKey, request_set_download};
 use crate::local::state::{CopyState, UNKNOWN_POSITION};
@@ -29,6 +32,9 @@ use crate::protocol::{AppendReply, AppendRequest, CandidateReport, Request, Sess
 /// How often a candidate that is fetching rows is polled, and one with a full disk is updated.
 const POLL_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// More requests in flight would only take link time from the entries. See journal/pipelined-appends.md.
+const MAX_IN_FLIGHT_COUNT: usize = 16;
+const MAX_IN_FLIGHT_BYTES: usize = 32 << 10;
 
 struct Replicator<'a> {
     context: &'a Context,
@@ -42,13 +48,21 @@ struct Replicator<'a> {
 
 struct Session {
     id: SessionId,
-    /// The last entry that the candidate has.
+    /// The last entry that the candidate has, or will have after the requests in flight.
     position: Position,
+    /// Oldest first.
+    in_flight: VecDeque<SentAppend>,
     needs_manifest: bool,
     staged_ids: BTreeSet<SegmentId>,
     reply_time: Instant,
     /// The entries up to this one need no ping.
     ping_position: Position,
+}
+
+struct SentAppend {
+    last_position: Position,
+    /// `None` if no request may follow before the reply.
+    entry_bytes: Option<usize>,
 }
 
 enum Step {
@@ -90,11 +104,31 @@ impl Replicator<'_> {
 
     async fn run_session(&mut self) -> Result<Infallible> {
         let mut session = self.open_session().await?;
+        let (context, home, node) = (self.context, self.copy.home, self.node);
+        let mut replies = FuturesOrdered::new();
         loop {
-            match self.copy.wait_until(|state| self.plan_step(state, &mut session)).await {
+            let step = tokio::select! {
+                biased;
+                Some(reply) = replies.next() => {
+                    self.handle_reply(&mut session, reply?);
+                    continue;
+                }
+                step = self.copy.wait_until(|state| self.plan_step(state, &mut session)) => step,
+            };
+            match step {
                 Step::Ping => exchange_ping(self.context, self.copy, self.node).await?,
                 Step::Stage(id) => self.stage_segment(&mut session, id).await?,
-                Step::Append => self.append_entries(&mut session).await?,
+                Step::Append => {
+                    let Some(request) = self.prepare_append(&mut session).await? else { continue };
+                    let timeout = context.get_max_lease() + CALL_TIMEOUT;
+                    replies.push_back(context.call_peer(
+                        node,
+                        home,
+                        request,
+                        Class::Write,
+                        timeout,
+                    ));
+                }
                 Step::End => return Err(create_refusal("the candidate is being removed")),
             }
         }
@@ -125,6 +159,7 @@ impl Replicator<'_> {
         Ok(Session {
             id,
             position: report.position,
+            in_flight: VecDeque::new(),
             needs_manifest: report.needs_manifest,
             staged_ids: BTreeSet::new(),
             reply_time: Instant::now(),
@@ -161,6 +196,10 @@ impl Replicator<'_> {
     }
 
     fn plan_step(&self, state: &CopyState, session: &mut Session) -> Readiness<Step> {
+        if !session.in_flight.is_empty() {
+            let may_send = !self.is_leaving() && self.may_extend_pipeline(state, session);
+            return may_send.then_some(Step::Append).into();
+        }
         if self.is_leaving() {
             return Readiness::Ready(Step::End);
         }
@@ -182,6 +221,26 @@ impl Replicator<'_> {
                 session.find_unstaged_segment(state).map_or(Step::Append, Step::Stage),
             ),
         }
+    }
+
+    /// Whether the next entries may be sent before the replies in flight. They must change only
+    /// tables that a dead link would leave in doubt anyway.
+    fn may_extend_pipeline(&self, state: &CopyState, session: &Session) -> bool {
+        let home = state.get_home();
+        let byte_count: Option<usize> = session.in_flight.iter().map(|sent| sent.entry_bytes).sum();
+        let sent_entries =
+            state.pending.iter().take_while(|pending| pending.send_stopwatch.is_some());
+        let is_in_doubt = |change: &TableChange| {
+            sent_entries.clone().any(|sent| sent.entry.changes_any_table(&[change.table]))
+        };
+        let unsent_entries =
+            state.list_sendable_entries().filter(|pending| pending.send_stopwatch.is_none());
+        session.in_flight.len() < MAX_IN_FLIGHT_COUNT
+            && byte_count.is_some_and(|byte_count| byte_count < MAX_IN_FLIGHT_BYTES)
+            && session.position < state.get_sendable_position()
+            && home.find_peer(self.node).is_some_and(|peer| !peer.is_disk_full)
+            && state.pending.iter().all(|pending| pending.entry.is_inline_write())
+            && unsent_entries.flat_map(|pending| pending.entry.get_table_changes()).all(is_in_doubt)
     }
 
     fn choose_send_time(&self, state: &CopyState, session: &Session) -> Option<Instant> {
@@ -239,7 +298,8 @@ impl Replicator<'_> {
         result
     }
 
-    async fn append_entries(&mut self, session: &mut Session) -> Result<()> {
+    /// Returns `None` if the step must be planned again.
+    async fn prepare_append(&mut self, session: &mut Session) -> Result<Option<Request>> {
         let position = if session.needs_manifest { UNKNOWN_POSITION } else { session.position };
         let start = self.copy.update_state(|state| {
             // A bulk load may have been appended since the step was planned.
@@ -247,7 +307,8 @@ impl Replicator<'_> {
             (is_staged && !self.is_leaving())
                 .then(|| state.handle_append_start(self.node, position))
         });
-        let Some((transfer, last_position)) = start else { return Ok(()) };
+        let Some((transfer, last_position)) = start else { return Ok(None) };
+        let entry_bytes = transfer.count_inline_bytes();
         self.has_sent_entries = true;
         let mut required_segments = Vec::from_iter(list_pending_segments(&self.copy.read_state()));
         required_segments.retain(|id| session.staged_ids.contains(id));
@@ -266,18 +327,19 @@ impl Replicator<'_> {
             is_unwitnessed,
             required_segments,
         });
-        let timeout = self.context.get_max_lease() + CALL_TIMEOUT;
-        let reply: AppendReply = self
-            .context
-            .call_peer(self.node, self.copy.home, request, Class::Write, timeout)
-            .await?;
-        self.backoff.reset_delay();
+        session.in_flight.push_back(SentAppend { last_position, entry_bytes });
         (session.position, session.needs_manifest) = (last_position, false);
+        Ok(Some(request))
+    }
+
+    fn handle_reply(&mut self, session: &mut Session, reply: AppendReply) {
+        let sent = session.in_flight.pop_front().expect("each reply has a request");
+        self.backoff.reset_delay();
         session.reply_time = Instant::now();
         session.staged_ids.clear();
         self.downloaded_ids.clear();
-        self.copy.update_state(|state| state.handle_append_reply(self.node, last_position, reply));
-        Ok(())
+        self.copy
+            .update_state(|state| state.handle_append_reply(self.node, sent.last_position, reply));
     }
 }
 

@@ -91,6 +91,14 @@ impl Transfer {
         decode_manifest(self.manifest.ok_or_else(|| Error::internal("a transfer has no manifest"))?)
     }
 
+    /// Returns the size of the entries, if the transfer has nothing but one or more inline writes.
+    pub fn count_inline_bytes(&self) -> Option<usize> {
+        let is_inline = self.manifest.is_none()
+            && !self.entries.is_empty()
+            && self.entries.iter().all(|entry| entry.is_inline_write());
+        is_inline.then(|| self.entries.iter().map(|entry| entry.encoded_bytes).sum())
+    }
+
     pub fn list_segment_ids(&self) -> Vec<SegmentId> {
         self.entries.iter().flat_map(|entry| entry.list_segment_ids()).collect()
     }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use super::pull_entries;
 use crate::Position;
-use crate::context::{Context, create_refusal};
+use crate::context::{CALL_TIMEOUT, Context, create_refusal};
 use crate::divergence::save_diverged_rows;
 use crate::freed_tables::list_freed_tables;
 use crate::local::LocalCopy;
@@ -71,6 +71,9 @@ pub(crate) async fn append_entries(
     };
     let _segments =
         request.required_segments.iter().map(hold_segment).collect::<Result<Vec<_>>>()?;
+    // The handlers of pipelined requests may run in any order.
+    let predecessor = copy.wait_until::<()>(|state| (!state.lacks_predecessor(&request)).into());
+    timeout(CALL_TIMEOUT, predecessor).await.ok();
     let lineage = request.transfer.get_lineage();
     if let Some(lineage) = &lineage {
         copy.read_state().check_session(&request)?;

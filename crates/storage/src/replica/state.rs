@@ -98,6 +98,12 @@ impl CopyState {
         Ok(())
     }
 
+    /// Whether `request` is of the current session, and follows one that this copy has not applied.
+    pub fn lacks_predecessor(&self, request: &AppendRequest) -> bool {
+        self.get_replica().session == Some(request.session)
+            && self.fragment.position < request.previous
+    }
+
     pub fn handle_append(&mut self, request: AppendRequest) -> Result<()> {
         self.check_session(&request)?;
         let AppendRequest { transfer, is_synced, durable_position, is_unwitnessed, .. } = request;

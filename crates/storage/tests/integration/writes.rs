@@ -32,6 +32,39 @@ async fn concurrent_writes_share_round_trips() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn write_does_not_wait_for_the_reply_to_an_earlier_one() {
+    let cluster = Cluster::start(3).await;
+    let measure_write = async |key: i64| {
+        sleep_milliseconds(3 * key as u64).await;
+        let start_time = Instant::now();
+        cluster.insert_keys(key..key + 1).await.map(|()| start_time.elapsed())
+    };
+    let times = try_join_all((0..40).map(measure_write)).await.unwrap();
+    // The first writes wait for a ping. The round trip takes 10 ms.
+    assert!(times[10..].iter().all(|time| time.as_millis() <= 14), "{times:?}");
+    for node in [HOME, FIRST, SECOND] {
+        cluster.assert_keys(node, 0..40).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn link_reset_among_pipelined_appends_loses_and_repeats_no_entry() {
+    for reset_milliseconds in 10..40 {
+        let cluster = Cluster::start(2).await;
+        let writes = try_join_all((0..20).map(async |key| {
+            sleep_milliseconds(2 * key as u64).await;
+            cluster.insert_keys(key..key + 1).await
+        }));
+        let reset_link = async {
+            sleep_milliseconds(reset_milliseconds).await;
+            cluster.network.reset_link(HOME, FIRST);
+        };
+        tokio::join!(writes, reset_link).0.unwrap();
+        cluster.assert_keys(FIRST, 0..20).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn duplicate_key_fails_the_whole_multi_table_write() {
     let cluster = Cluster::start(2).await;
     let unconfirmed = cluster.append_keys(OTHER_TABLE, 7..8).await.unwrap();
