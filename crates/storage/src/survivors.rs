@@ -141,7 +141,7 @@ pub(crate) async fn find_surviving_copies(
             lacks_rows: lacks_rows(&reports, position),
         };
         let is_corroborated = seal.position == Some(position)
-            || is_corroborated(&reports, &confirming, &witnesses.intersection(&survivors));
+            || is_corroborated(&reports, &confirming, &witnesses, lost_nodes);
         let has_all_writes = match holder {
             Some(holder)
                 if is_corroborated
@@ -204,15 +204,20 @@ pub(crate) async fn prove_final_position(
 }
 
 /// Whether a second disk would show that one of the `confirming` candidates runs on an older copy.
-/// Any one of the `witnesses` may be the only one that has recorded the last write.
+/// Any one of the `witnesses` may be the only one that has recorded the last write. If all of them
+/// are among `lost_nodes`, the stamp of the candidate's log is the only evidence that can exist.
 fn is_corroborated(
     reports: &BTreeMap<NodeId, CopyReport>,
     confirming: &NodeSet,
     witnesses: &NodeSet,
+    lost_nodes: &NodeSet,
 ) -> bool {
+    let are_witnesses_lost = !witnesses.is_empty() && witnesses.is_subset(lost_nodes);
+    let witnesses = witnesses.difference(lost_nodes);
     let mut candidate_reports = confirming.iter().filter_map(|node| reports.get(&node));
     confirming.len() > 1
-        || candidate_reports.all(|report| report.is_current)
+        || candidate_reports
+            .all(|report| report.is_current || are_witnesses_lost && report.is_conclusive())
         || witnesses.iter().all(|node| reports.contains_key(&node))
             && witnesses.iter().any(|node| reports[&node].watermark.incarnation > 0)
 }

@@ -466,6 +466,28 @@ async fn old_disk_of_the_only_replica_of_a_lost_leaf_needs_force() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leaf_that_is_lost_with_all_its_witnesses_needs_force_only_beside_a_copied_replica() {
+    for is_copied in [false, true] {
+        // The witnesses of `LEAF` are the nodes 0 and 2.
+        let cluster = start_cluster(build_grid(&[(0, 8), (2, 8)])).await;
+        let images = take_images(&cluster, &[LEAF_NEIGHBOUR]);
+        cluster.run_sql(LEAF, INSERT).await.unwrap();
+        let lost_nodes = [LEAF, NodeId(0), NodeId(2)];
+        run_blackout(&cluster, &lost_nodes).await;
+        if is_copied {
+            restart_on_images(&cluster, images).await;
+        }
+        sleep(10 * SECOND).await;
+        let outcome = if is_copied { "2BP01 node s009" } else { "ALTER CLUSTER" };
+        let script = format!("7: ALTER CLUSTER DECLARE LOST 's000,s002,s009' => {outcome}");
+        check_script(&cluster, &script).await;
+        if !is_copied {
+            assert_eq!(retry_statement(&cluster, READER, COUNT).await, ["11"]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn copied_replica_of_a_cut_off_pair_needs_force() {
     let cluster = start_grid().await;
     set_partition(&cluster, &[LEAF, LEAF_NEIGHBOUR]);
