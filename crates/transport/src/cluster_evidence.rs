@@ -3,6 +3,7 @@
 //! The neighbour may run on a leftover directory of another installation. Such a node is alone with its
 //! id, so a node adopts only an id that at least half of the catalog's voters are known to have.
 //! One of two voters is half of them by itself, so it does not count if its catalog contradicts its files.
+//! If the catalog has fewer voters than this node's files, any nodes with the id make up the difference.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,7 +21,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The voters that a node reaches, and that therefore have its cluster id.
 #[derive(Clone, Copy)]
 pub(crate) struct VoterReport {
-    voter_count: u32,
+    voter_count: u16,
+    /// The node itself and all that it reaches, whether they vote or not.
+    reached_node_count: u16,
     /// One bit for each voter, in ascending order.
     reached_mask: u32,
 }
@@ -37,18 +40,20 @@ pub(crate) struct ClusterEvidence {
 
 impl VoterReport {
     pub fn to_bytes(self) -> Vec<u8> {
-        [self.voter_count, self.reached_mask].map(u32::to_le_bytes).concat()
+        let counts = [self.voter_count, self.reached_node_count].map(u16::to_le_bytes);
+        [counts.as_flattened(), &self.reached_mask.to_le_bytes()].concat()
     }
 
     pub async fn read_from(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
         Ok(Self {
-            voter_count: stream.read_u32_le().await?,
+            voter_count: stream.read_u16_le().await?,
+            reached_node_count: stream.read_u16_le().await?,
             reached_mask: stream.read_u32_le().await?,
         })
     }
 
     fn has_majority(self) -> bool {
-        2 * self.reached_mask.count_ones() > self.voter_count
+        2 * self.reached_mask.count_ones() > self.voter_count.into()
     }
 }
 
@@ -85,7 +90,8 @@ impl Mesh {
         {
             reached_mask = 0;
         }
-        VoterReport { voter_count: voters.len() as u32, reached_mask }
+        let reached_node_count = self.get_link_state().get_reachable_nodes().len() as u16;
+        VoterReport { voter_count: voters.len() as u16, reached_node_count, reached_mask }
     }
 
     /// Fails unless this node has the `identity` of `peer`, or can adopt it.
@@ -105,9 +111,15 @@ impl Mesh {
             evidence.reports.insert(peer, (id, report, Instant::now()));
             // This node may be the only connection between its neighbours.
             let reports = evidence.iterate_reports().filter(|&(_, other_id, _)| other_id == id);
+            let reports = Vec::from_iter(reports.map(|(.., report)| report));
             let reached_count =
-                reports.fold(0, |mask, (.., report)| mask | report.reached_mask).count_ones();
-            if 2 * reached_count < voter_count.max(1) {
+                reports.iter().fold(0, |mask, report| mask | report.reached_mask).count_ones()
+                    as u16;
+            let node_counts = reports.iter().map(|report| report.reached_node_count);
+            let node_count = node_counts.fold(reached_count.max(reports.len() as u16), u16::max);
+            if reached_count < report.voter_count.max(1).div_ceil(2)
+                || node_count < voter_count.div_ceil(2)
+            {
                 let message = format!(
                     "the peer belongs to cluster {id}, but only {reached_count} of {voter_count} \
                      catalog voters are known to, and this node's topology file has no cluster_id"

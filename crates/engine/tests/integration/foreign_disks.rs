@@ -227,6 +227,21 @@ async fn one_empty_disk_needs_no_cluster_id_after_a_blackout() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn empty_disk_needs_no_cluster_id_after_one_of_three_voters_has_retired() {
+    for links in [&[(0, 1), (1, 2)][..], &[(0, 1), (0, 2)], &[(0, 1), (0, 2), (1, 2)]] {
+        let topology = Topology::from_pairs(3, links).unwrap();
+        let cluster = TestCluster::start(topology, "", 1).await.unwrap();
+        check_script(&cluster, LOAD_SCRIPT).await;
+        cluster.crash_node(NodeId(2));
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(cluster.get_node(NodeId(1)).unwrap().catalog.get_snapshot().voters.len(), 2);
+        restart_with_empty_disks(&cluster, |&node| node == NodeId(0)).await;
+        sleep(Duration::from_secs(15)).await;
+        check_script(&cluster, READ_SCRIPT).await;
+    }
+}
+
 const PAIR_SCHEMA: &str = "CREATE TABLE initial (id INTEGER)";
 
 async fn start_pair_with_schema(schema: &str, seed: u64) -> TestCluster {
