@@ -3,6 +3,7 @@
 //! A statement sees one link state. If a node that it includes becomes unreadable before the
 //! answer, the statement is bound again with the new state, as if it had been submitted then.
 //! That includes a reachable node without a current copy, such as one with a write in doubt.
+//! A later binding assumes no copy that an earlier one lacked, so the statement ends while nodes restart.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -37,6 +38,8 @@ pub struct ExcludedHomes {
     unreadable: NodeSet,
     /// No copy of them could be pinned.
     unavailable: NodeSet,
+    /// An earlier run saw no current copy of them. They count again only if they are readable.
+    omitted: NodeSet,
 }
 
 /// What one binding of a statement read from `cutwise.nodes`, and which fragments it pruned.
@@ -75,6 +78,7 @@ impl ExcludedHomes {
         Self {
             unreadable: self.unreadable.union(&other.unreadable),
             unavailable: self.unavailable.union(&other.unavailable),
+            omitted: self.omitted.union(&other.omitted),
         }
     }
 
@@ -169,7 +173,8 @@ impl NodeSelection {
     pub fn get_seen_nodes(&self, node: &Node, catalog: &CatalogSnapshot) -> &SeenNodes {
         self.seen_nodes.get_or_init(|| {
             let state = self.get_link_state(node);
-            let unavailable = node.unavailable_homes.list_homes(catalog);
+            let unavailable =
+                node.unavailable_homes.list_homes(catalog).union(&self.excluded_homes.omitted);
             let nodes = (catalog.topology.list_nodes())
                 .difference(&unavailable.difference(&list_readable_nodes(state)));
             let copied = nodes.iter().filter(|&home| are_copies_reachable(catalog, state, home));
@@ -197,7 +202,11 @@ impl NodeSelection {
 
     /// Makes the statement start again without `lost_homes`.
     pub fn exclude_homes(&self, topology: &Topology, lost_homes: &ExcludedHomes) -> Error {
-        self.next_excluded_homes.get_or_init(|| self.excluded_homes.merge_homes(lost_homes));
+        let mut homes = self.excluded_homes.merge_homes(lost_homes);
+        if let Some(seen_nodes) = self.find_seen_nodes() {
+            homes.omitted = topology.list_nodes().difference(&seen_nodes.with_current_copy);
+        }
+        self.next_excluded_homes.get_or_init(|| homes);
         lost_homes.create_error(topology)
     }
 

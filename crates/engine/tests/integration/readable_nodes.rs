@@ -339,3 +339,35 @@ async fn condition_that_does_not_prune_names_the_unreadable_nodes() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn query_of_the_current_copies_ends_while_nodes_keep_restarting_without_their_candidates() {
+    // Each spoke of the hub 0 is a line of two nodes. The first of them restarts alone.
+    const SPOKE_COUNT: usize = 14;
+    let first_nodes = (0..SPOKE_COUNT).map(|spoke| 9 + 2 * spoke);
+    let core_pairs = (0..9).flat_map(|right| (0..right).map(move |left| (left, right)));
+    let spoke_pairs = first_nodes.clone().flat_map(|first| [(0, first), (first, first + 1)]);
+    let pairs = Vec::from_iter(core_pairs.chain(spoke_pairs));
+    let topology = Topology::from_pairs(9 + 2 * SPOKE_COUNT, &pairs).unwrap();
+    let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
+    cluster.run_sql(NodeId(1), "INSERT INTO readings VALUES (1, 7)").await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    (9..9 + 2 * SPOKE_COUNT).for_each(|index| cluster.crash_node(NodeId(index as u16)));
+    sleep(Duration::from_secs(15)).await;
+    let restart_nodes = async {
+        for index in first_nodes {
+            cluster.start_node(NodeId(index as u16)).await.unwrap();
+            sleep(Duration::from_millis(400)).await;
+        }
+    };
+    let run_query = async {
+        sleep(Duration::from_millis(700)).await;
+        let query = "SELECT sum(kw) FROM readings
+            WHERE cutwise_node IN (SELECT node FROM cutwise.nodes WHERE has_current_copy)";
+        let start_time = Instant::now();
+        assert_eq!(cluster.run_sql(NodeId(1), query).await.unwrap().format_rows(), ["7"]);
+        start_time.elapsed()
+    };
+    let ((), elapsed) = tokio::join!(restart_nodes, run_query);
+    assert!(elapsed < Duration::from_secs(2), "{elapsed:?}");
+}
