@@ -287,6 +287,27 @@ def test_a_copy_that_missed_writes_makes_no_query_answerable():
     assert not availability.assess_statement(3, write, 1).is_answerable
 
 
+def test_a_restarted_home_is_readable_only_with_a_proof_of_its_disk():
+    faults = [Fault(10, node, "off") for node in (2, 3, 4)]
+    faults += [Fault(20, 2, "up"), Fault(40, 4, "up")]
+    availability = Availability(create_ring_state(), faults)
+    # Node 4 is a witness of node 2, whose candidate 3 stays off.
+    for offset, is_answerable in [(30, False), (50, True)]:
+        for statement in [{"required_nodes": [2]}, {"row_count": 1}]:
+            statement["offset_seconds"] = offset
+            assessment = availability.assess_statement(2, statement, 1)
+            assert assessment.is_answerable == is_answerable
+
+
+def test_a_minority_may_omit_an_unreachable_home_only_after_its_read_lease():
+    links = [(node, node + 1) for node in range(5)]
+    state = MeshState(links, [[0, 1]] + [[node, node - 1] for node in range(1, 6)])
+    availability = Availability(state, [Fault(10, 2, "off")])
+    for offset, expected in [(12, {3, 4, 5}), (25, {2, 3, 4, 5})]:
+        query = {"offset_seconds": offset, "class": "selected"}
+        assert availability.assess_statement(0, query, 1).unreadable_homes == expected
+
+
 def test_storm_leaves_every_fragment_readable_until_its_last_quarter(bundle):
     grid = load_grid(bundle)
     for seed in range(20):

@@ -13,6 +13,9 @@ Link = tuple[int, int]
 STARTUP_SECONDS = 5
 # The machines' clocks and the driver's may differ by this much.
 CLOCK_TOLERANCE_SECONDS = 0.2
+# Replicas serve an unreachable home for at least this long without the catalog's voters.
+READ_LEASE_SECONDS = 10
+MAX_WITNESSES_PER_CANDIDATE = 2
 DOWN_STATES = ("silent", "reset", "off", "paused")
 
 
@@ -42,6 +45,9 @@ class MeshState:
     def __init__(self, links: list[Link], holders: list[list[int]]) -> None:
         self.links, self.holders = links, holders
         self.down_targets: frozenset[int | Link] = frozenset()
+        self.off_nodes: frozenset[int | Link] = frozenset()
+        # The homes that lost power together with a candidate, and whose disks are not yet proven current.
+        self.unproven_homes: set[int] = set()
         self.components = dict.fromkeys(range(len(holders)), 0)
         self.current_holders = holders
         self.unreadable_homes: dict[int, set[int]] = {}
@@ -73,13 +79,53 @@ class MeshState:
                 if after.components.get(node) == after.components.get(nodes[0], -1)
             ]
             after.current_holders.append(connected if len(connected) > 1 else current)
+        after.off_nodes = (
+            self.off_nodes | {target} if state == "off" else self.off_nodes - {target}
+        )
+        after.unproven_homes = {
+            home
+            for home, *candidates in self.holders
+            if (home in after.off_nodes and not after.off_nodes.isdisjoint(candidates))
+            or (home in self.unproven_homes and not after.has_proof(home))
+        }
         return after
+
+    def list_neighbours(self, node: int) -> list[int]:
+        return sorted(sum(link) - node for link in self.links if node in link)
+
+    def has_majority(self, component: int | None) -> bool:
+        """The schedule does not know the catalog's voters, so a majority of the nodes stands for them."""
+        node_count = sum(other == component for other in self.components.values())
+        return 2 * node_count > len(self.holders)
+
+    def has_proof(self, home: int) -> bool:
+        """Restarted copies trust their disks if all are connected, or all but one, all witnesses and the voters."""
+        holders = self.holders[home]
+        components = [self.components.get(node) for node in holders]
+        component = max(
+            components, key=lambda other: other is not None and self.has_majority(other)
+        )
+        if None not in components and len(set(components)) == 1:
+            nodes = [home, *self.list_neighbours(home)]
+            reaches_neighbours = len(set(map(self.components.get, nodes))) == 1
+            return reaches_neighbours or self.has_majority(components[0])
+        if components.count(component) < len(holders) - 1 or not self.has_majority(
+            component
+        ):
+            return False
+        witnesses = set(self.list_neighbours(home)) - set(holders)
+        for candidate in holders[1:]:
+            others = [
+                node for node in self.list_neighbours(candidate) if node not in holders
+            ]
+            witnesses.update(others[:MAX_WITNESSES_PER_CANDIDATE])
+        return all(self.components.get(node) == component for node in witnesses)
 
     def list_unreadable_homes(self, client: int) -> set[int]:
         """Without its home, a fragment needs all candidates: the home may be writing to any one."""
         component = self.components.get(client, -1)
         if component not in self.unreadable_homes:
-            self.unreadable_homes[component] = {
+            self.unreadable_homes[component] = self.unproven_homes | {
                 home
                 for home, *candidates in self.holders
                 if self.components.get(home) != component
@@ -103,10 +149,14 @@ class MeshState:
         return avoids_homes(homes, self.list_unreadable_homes(client))
 
     def is_writable(self, home: int) -> bool:
-        return home in self.components and any(
-            node in self.components
-            and (min(home, node), max(home, node)) not in self.down_targets
-            for node in self.holders[home][1:]
+        return (
+            home in self.components
+            and home not in self.unproven_homes
+            and any(
+                node in self.components
+                and (min(home, node), max(home, node)) not in self.down_targets
+                for node in self.holders[home][1:]
+            )
         )
 
 
@@ -147,6 +197,17 @@ class Availability:
         for _, target, state in changes:
             self.states.append(self.states[-1].apply_fault(target, state))
 
+    def list_expired_homes(self, client: int, index: int, offset: float) -> set[int]:
+        """Lists the homes whose replicas `client` cannot read at `offset`, for lack of a read lease."""
+        if self.states[index].has_majority(self.states[index].components.get(client)):
+            return set()
+        first = min(index, bisect.bisect(self.offsets, offset - READ_LEASE_SECONDS))
+        homes = set(range(len(self.states[0].holders)))
+        for state in self.states[first : index + 1]:
+            component = state.components.get(client, -1)
+            homes = {home for home in homes if state.components.get(home) != component}
+        return homes
+
     def assess_statement(
         self, node: int, statement: Record, elapsed_seconds: float
     ) -> Assessment:
@@ -170,6 +231,8 @@ class Availability:
             has_current_copies &= has_copies
             if not is_answerable:
                 unanswerable_offsets.append(max(start, self.offsets[index - 1]))
+        if is_selection:
+            unreadable_homes |= self.list_expired_homes(node, last, end)
         return Assessment(
             not unanswerable_offsets,
             has_current_copies,
