@@ -122,6 +122,11 @@ impl JobNode {
         cutwise_runtime::spawn_task(&self.shutdown, task);
     }
 
+    /// Returns the number of interrupted ranks whose computations continue for a later generation.
+    pub fn count_suspended_ranks(&self) -> usize {
+        self.retained_ranks.count_suspended_ranks()
+    }
+
     /// Returns the number of fences that running and aborted ranks hold.
     pub fn count_fences(&self) -> usize {
         Arc::strong_count(&self.fence_token) - 1

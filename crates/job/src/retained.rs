@@ -141,6 +141,13 @@ impl RetainedRanks {
         Some(pins.flat_map(|pin| pin.tables.into_values()).map(|rows| rows.count_live_rows()).sum())
     }
 
+    pub fn count_suspended_ranks(&self) -> usize {
+        let is_suspended = |retained: &&Arc<RetainedRank>| {
+            retained.state.lock().suspension_deadline > Some(Instant::now())
+        };
+        self.0.lock().values().filter(is_suspended).count()
+    }
+
     pub fn remove_expired_ranks(&self) {
         let now = Instant::now();
         self.0.lock().retain(|_, retained| {

@@ -150,6 +150,10 @@ impl Executor {
         self.state.ranks.metadata.get_index_bytes()
     }
 
+    pub fn count_suspended_ranks(&self) -> usize {
+        self.state.node.count_suspended_ranks()
+    }
+
     pub fn count_fences(&self) -> usize {
         self.state.node.count_fences()
     }

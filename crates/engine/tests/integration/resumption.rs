@@ -119,3 +119,56 @@ async fn a_query_takes_a_new_snapshot_if_every_pin_of_a_fragment_is_lost() {
     assert_ne!(actual.rows, calm.rows);
     assert_eq!(actual.rows, run_query(&cluster, "on").await.rows);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_moved_rank_sends_its_payloads_once_both_caches_have_lacked_one() {
+    let (cluster, calm) = measure_calm_query().await;
+    let evict_payloads = async {
+        sleep(Duration::from_secs(3)).await;
+        cut_power(&cluster, NodeId(2));
+        loop {
+            for node in (0..NODE_COUNT).filter_map(|index| cluster.get_node(NodeId(index))) {
+                let memory = &node.resources.memory;
+                drop(memory.reserve(memory.get_limit_bytes()));
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let actual = tokio::select! {
+        biased;
+        actual = run_query(&cluster, "on") => actual,
+        never = evict_payloads => never,
+    };
+    // The second attempt sends digests that no node can resolve.
+    assert_eq!((actual.rows, actual.attempt_count), (calm.rows, 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_rank_keeps_computing_after_the_loss_of_its_coordinator() {
+    for victim in [NodeId(2), COORDINATOR] {
+        let cluster = start_cluster().await;
+        let detect_suspension = async {
+            sleep(Duration::from_secs(3)).await;
+            cut_power(&cluster, victim);
+            for _ in 0..5000 {
+                let mut nodes = (0..NODE_COUNT).filter_map(|index| cluster.get_node(NodeId(index)));
+                if nodes.any(|node| node.executor.count_suspended_ranks() > 0) {
+                    return true;
+                }
+                sleep(Duration::from_millis(1)).await;
+            }
+            false
+        };
+        let text = "SELECT md5(string_agg(payload, '' ORDER BY payload)) FROM readings";
+        let query = async {
+            drop(cluster.run_sql(COORDINATOR, text).await);
+            std::future::pending().await
+        };
+        let is_suspended = tokio::select! {
+            biased;
+            is_suspended = detect_suspension => is_suspended,
+            never = query => never,
+        };
+        assert_eq!(is_suspended, victim != COORDINATOR, "{victim:?}");
+    }
+}
