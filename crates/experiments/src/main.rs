@@ -10,6 +10,7 @@ mod cuts;
 mod dataset;
 mod holder_index;
 mod outages;
+mod peak;
 mod plot;
 mod query;
 mod query_load;
@@ -26,7 +27,7 @@ use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | screens BUNDLE [SETTINGS ...] | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [QUERY] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND ...] | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [QUERY] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND ...] | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -67,6 +68,9 @@ async fn main() -> Result<()> {
         ["trips", bundle, filter] => trips::measure_trips(bundle.as_ref(), filter).await,
         ["screens", bundle, ref settings @ ..] => {
             screens::measure_screens(bundle.as_ref(), settings).await
+        }
+        ["peak", bundle, seconds, ref rates @ ..] => {
+            peak::measure_peak(bundle.as_ref(), seconds.parse()?, rates).await
         }
         ["index", seed, node_count, key_count] => {
             holder_index::measure_index(seed.parse()?, node_count.parse()?, key_count.parse()?)

@@ -107,7 +107,7 @@ pub async fn run_writes(cluster: &TestCluster, writes: Vec<Write>) -> Result<()>
     std::future::pending().await
 }
 
-fn open_session(cluster: &TestCluster, name: &str) -> Result<Session> {
+pub fn open_session(cluster: &TestCluster, name: &str) -> Result<Session> {
     let node = cluster.genesis.topology.find_node(name);
     Ok(cluster.open_session(node.with_context(|| format!("the topology has no node {name}"))?))
 }

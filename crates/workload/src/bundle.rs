@@ -40,6 +40,9 @@ pub struct Query {
     /// What the generated workloads have in place of `bound_rounds`.
     #[serde(default, alias = "reference_seconds", skip_serializing_if = "Option::is_none")]
     pub limit_seconds: Option<f64>,
+    /// A write on which `expected` depends. Only the full-size driver runs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub update: Option<String>,
     /// May be absent only if `refusal_ok` is set.
     pub expected: Option<Vec<Row>>,
 }

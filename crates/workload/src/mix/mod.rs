@@ -94,6 +94,7 @@ pub fn generate_queries(layout: &Layout, query_count: usize) -> Vec<Query> {
             let (cut_bytes, bound_rounds) = compute_bound(layout, shape, node, &sql, &answer);
             Query {
                 limit_seconds: None,
+                update: None,
                 id: format!("q{index:04}").into(),
                 class: class.into(),
                 node: layout.topology.get_name(node).into(),
