@@ -138,6 +138,7 @@ pub enum CatalogChange {
         nodes: NodeSet,
     },
     Replicated(crate::ReplicatedChange),
+    RestorePoints(crate::RestorePointChange),
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -215,6 +216,7 @@ impl CatalogSnapshot {
             AssignClusterId(_) => Ok(()),
             Access(change) => self.change_access(change),
             Replicated(change) => self.apply_replicated_change(change),
+            RestorePoints(change) => self.change_restore_points(change),
             DropRole { name, if_exists } => {
                 self.access.remove_role(name);
                 let is_valid = self.roles.remove(name).is_some() || *if_exists;

@@ -52,6 +52,7 @@ impl CatalogSnapshot {
             leaving_nodes: NodeSet::new(),
             dropped_tables: BTreeMap::new(),
             dropped_names: BTreeMap::new(),
+            restore_points: BTreeMap::new(),
             prepared_transactions: BTreeMap::new(),
             confirmed_retentions: BTreeSet::new(),
         };

@@ -60,6 +60,8 @@ pub struct CatalogSnapshot {
     pub dropped_names: BTreeMap<String, DroppedName>,
     #[serde(deserialize_with = "crate::file::decode_since_version_6")]
     pub replicated: crate::ReplicatedTables,
+    #[serde(deserialize_with = "crate::file::decode_since_version_6")]
+    pub restore_points: BTreeMap<String, crate::RestorePoint>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

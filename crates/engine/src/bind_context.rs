@@ -54,6 +54,8 @@ pub struct SessionContext {
     /// What the binder has asked of `activity`.
     pub requested_activity: Arc<Mutex<ActivityFilter>>,
     pub activity: Option<Arc<ActivityReport>>,
+    /// The nodes that had fragments in the transaction's snapshot.
+    pub snapshot_nodes: Option<NodeSet>,
     pub process_id: i32,
     pub temporary_tables: Vec<Arc<TableSchema>>,
     pub user: Arc<str>,
@@ -81,6 +83,7 @@ impl SessionContext {
             has_optional_barrier: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
+            snapshot_nodes: None,
             process_id: 0,
             temporary_tables: Vec::new(),
             user: "".into(),
@@ -155,6 +158,9 @@ impl BindContext for SessionContext {
     }
 
     fn get_nodes(&self) -> NodeSet {
+        if let Some(nodes) = &self.snapshot_nodes {
+            return nodes.clone();
+        }
         // A node with an old disk may not know that it has started.
         let mut nodes = self.catalog.list_started_nodes();
         nodes.extend(

@@ -161,6 +161,8 @@ impl Session {
             has_optional_barrier: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
+            snapshot_nodes: (self.transaction.snapshot.as_ref())
+                .map(|snapshot| snapshot.contents.nodes.clone()),
             process_id: self.entry.process_id,
             temporary_tables: self
                 .list_temporary_tables()

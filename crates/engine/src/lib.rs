@@ -48,6 +48,7 @@ mod routing;
 mod schema_commit;
 mod session;
 mod settings;
+mod snapshots;
 mod system_tables;
 mod table_locks;
 mod temporary_tables;

@@ -53,9 +53,6 @@ impl Session {
         is_analyze: bool,
     ) -> Result<StatementResult> {
         self.authorize_estimates(&query.plan)?;
-        if is_analyze && reads_committed_table(&query.plan) {
-            self.claim_snapshot()?;
-        }
         let request = self.build_request(query.plan).await?;
         let lines = self.node.executor.explain_query(request, is_analyze).await?;
         let rows = ResultSet::from_text_rows(["QUERY PLAN"], lines.into_iter().map(|line| [line]));
@@ -108,9 +105,6 @@ impl Session {
         plan: Plan,
         records_reads: bool,
     ) -> Result<Batch> {
-        if reads_committed_table(&plan) {
-            self.claim_snapshot()?;
-        }
         if let Some(home) = self.find_query_home(&plan) {
             let plan = self.inline_provisional_tables(plan).await?;
             return Box::pin(self.forward_query(home, plan)).await;
@@ -205,7 +199,7 @@ impl Session {
     }
 
     /// Fails with 40001, which starts the statement again, if its views or `tables` have changed.
-    fn check_bound_definitions(&mut self, tables: &[TableId]) -> Result<()> {
+    pub(crate) fn check_bound_definitions(&mut self, tables: &[TableId]) -> Result<()> {
         let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
         let (bound, current) = (self.get_base_catalog(), self.node.catalog.get_snapshot());
         if !are_definitions_current(&bound, &current, tables, &view_names) {
@@ -223,8 +217,8 @@ impl Session {
     ) -> Result<BTreeMap<TableId, TableSnapshot>> {
         let tables: Vec<_> =
             tables.iter().copied().filter(|&table| table < FIRST_PROVISIONAL_TABLE_ID).collect();
-        if !tables.is_empty() {
-            self.claim_snapshot()?;
+        if let Some(snapshots) = Box::pin(self.pin_snapshot_fragments(&tables)).await? {
+            return Ok(snapshots);
         }
         self.wait_for_table_locks(&tables).await?;
         if self.transaction.retry_locks.is_some() {
@@ -296,7 +290,9 @@ impl Session {
         Ok(context)
     }
 
-    async fn build_request(&self, plan: Plan) -> Result<QueryRequest> {
+    async fn build_request(&mut self, plan: Plan) -> Result<QueryRequest> {
+        let scans = plan.list_scans().into_iter().map(|scan| (scan.table, scan.homes.clone()));
+        let snapshot = Box::pin(self.claim_snapshot(scans.collect())).await?;
         let plan = self.inline_provisional_tables(plan).await?;
         let writes = &self.transaction.writes;
         let reads_own_writes =
@@ -322,6 +318,7 @@ impl Session {
             forces_streaming: settings.has_value(FORCE_STREAMING, "on"),
             summarizes_rows: false,
             narrows_fences: false,
+            snapshot,
         };
         let mut origin = self.describe_statement();
         origin.is_plan_visible = self.authorize_estimates(&plan).is_ok();
@@ -346,7 +343,7 @@ impl Session {
             && transaction.writes.is_empty()
             && transaction.routed.is_none()
             && transaction.retry_locks.is_none()
-            && transaction.remaining_read_count.is_none()
+            && !transaction.is_repeatable_read
             && tables.iter().all(|&table| table < FIRST_PROVISIONAL_TABLE_ID);
         is_shared.then(|| {
             let mut settings = self.get_settings().list_overrides();

@@ -210,6 +210,12 @@ impl NodeSelection {
         lost_homes.create_error(topology)
     }
 
+    /// Makes the statement start again, with `has_current_copy` and `is_readable` false for `homes`.
+    pub fn exclude_unavailable_homes(&self, homes: NodeSet) {
+        let lost_homes = ExcludedHomes { unavailable: homes, ..ExcludedHomes::default() };
+        self.next_excluded_homes.get_or_init(|| self.excluded_homes.merge_homes(&lost_homes));
+    }
+
     /// Returns `None` unless the statement must start again.
     pub fn get_next_excluded_homes(&self) -> Option<ExcludedHomes> {
         self.next_excluded_homes.get().cloned()

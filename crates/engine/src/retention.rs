@@ -19,6 +19,7 @@ use cutwise_types::{
 pub(crate) use self::steady_clock::{ClockState, SteadyTime};
 use self::steady_clock::{SteadyClock, read_peer_time, warn_of_late_expiry};
 use crate::expiry_clock::{ExpiryClock, MICROSECONDS_PER_MINUTE};
+use crate::snapshots::{expire_restore_points, needs_restore_point_expiry};
 use crate::{Node, Session};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -35,14 +36,21 @@ pub async fn expire_rows_periodically(node: Node, clock: ExpiryClock) {
     loop {
         let catalog = node.catalog.get_snapshot();
         let has_retention = catalog.tables.values().any(|table| table.retention.is_some());
+        let has_expired_points = needs_restore_point_expiry(&node, &catalog);
         let needs_peers = catalog.topology.contains(node.get_id())
-            && (has_retention || steady_clock.needs_comparison(&node));
+            && (has_retention || has_expired_points || steady_clock.needs_comparison(&node));
         let peer_time =
             if needs_peers { read_peer_time(&node, &catalog).await.map(Some) } else { Ok(None) };
         let max_time = steady_clock.read_time(&node, peer_time.clone().unwrap_or(None)).await;
         let max_time = peer_time.and(max_time);
         if has_retention && let Ok(max_time) = max_time {
             warn_of_late_expiry(&node, max_time);
+        }
+        if has_expired_points
+            && let Err(error) =
+                expire_restore_points(&node, &clock, max_time.clone(), &catalog).await
+        {
+            tracing::warn!(%error, "the expiry of restore points is postponed");
         }
         for table in catalog.tables.values() {
             if let Some(retention) = &table.retention

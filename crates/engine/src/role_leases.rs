@@ -51,6 +51,7 @@ fn classify_access(statement: &Statement) -> Option<RowAccess> {
         CreateFilledTable { source, .. } => source.iter().collect(),
         Query(query)
         | SignalSessions { query, .. }
+        | ChangeRestorePoints { arguments: query, .. }
         | Explain { query, .. }
         | CopyOut { query, .. }
         | DeclareCursor { query, .. } => vec![&query.plan],

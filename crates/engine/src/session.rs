@@ -219,6 +219,8 @@ impl Session {
                 transaction.read_definitions.clone(),
             )
         });
+        let (is_repeatable_read, snapshot) =
+            (transaction.is_repeatable_read, transaction.snapshot.clone());
         let cursors = self.cursors.clone();
         let mut attempt_count = 1;
         loop {
@@ -238,6 +240,8 @@ impl Session {
                         read_definitions,
                         settings: settings.clone(),
                         start_time: transaction_time,
+                        is_repeatable_read,
+                        snapshot: snapshot.clone(),
                         ..Transaction::default()
                     };
                     self.cursors = cursors.clone();
@@ -343,7 +347,7 @@ impl Session {
         parameters: &[Parameter],
         is_retry: bool,
     ) -> Result<Outcome> {
-        let (mut restart_count, remaining_read_count) = (0, self.transaction.remaining_read_count);
+        let mut restart_count = 0;
         self.excluded_homes = ExcludedHomes::default();
         let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
         // Only a whole transaction writes rows before it has evaluated all of them.
@@ -398,7 +402,6 @@ impl Session {
             if let Some(writes) = &earlier_writes {
                 self.undo_statement_writes(writes.clone());
             }
-            self.transaction.remaining_read_count = remaining_read_count;
             self.inlined_row_memory = Arc::default();
             restart_count += 1;
         }
@@ -433,6 +436,10 @@ impl Session {
             }
             Statement::SignalSessions { query, signals } => {
                 StatementResult::from_selected_rows(self.signal_sessions(query, signals).await?)
+            }
+            Statement::ChangeRestorePoints { action, arguments, column } => {
+                let rows = Box::pin(self.change_restore_points(action, arguments, column)).await?;
+                StatementResult::from_selected_rows(rows)
             }
             Statement::Explain { query, is_analyze } => {
                 self.explain_query(query, is_analyze).await?
@@ -471,6 +478,12 @@ impl Session {
             Statement::RollbackToSavepoint(name) => {
                 self.require_block("ROLLBACK TO SAVEPOINT")?;
                 self.restore_savepoint(&name)?
+            }
+            Statement::SetSnapshot(name) => {
+                if command.is_whole_request() {
+                    self.require_block("SET TRANSACTION SNAPSHOT")?;
+                }
+                self.select_restore_point(name).await?
             }
             Statement::SetTransaction { modes, is_session } => {
                 self.set_transaction_modes(modes, is_session)?
@@ -520,7 +533,10 @@ impl Session {
             Statement::Update(change) | Statement::Delete(change) => Some(change.table.id),
             _ => None,
         };
-        if self.is_read_only() && table.is_none_or(|table| table < FIRST_TEMPORARY_TABLE_ID) {
+        if self.is_read_only()
+            && table.is_none_or(|table| table < FIRST_TEMPORARY_TABLE_ID)
+            && !self.is_copy_of_restore_point(&statement)
+        {
             let message = "cannot write in a read-only transaction";
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
         }

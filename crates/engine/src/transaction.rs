@@ -18,6 +18,7 @@ use crate::settings::{
     DEFAULT_READ_ONLY, MAX_QUERY_TIME, READ_ONLY, Settings, find_definition, format_boolean,
     list_definitions,
 };
+use crate::snapshots::TransactionSnapshot;
 use crate::table_locks::RetryLocks;
 use crate::write_set::WriteSet;
 use crate::{ResultSet, Session, StatementResult};
@@ -70,9 +71,9 @@ pub struct Transaction {
     pub restored_savepoint_id: Option<u64>,
     /// Whether a statement has run for which PostgreSQL takes a snapshot.
     pub has_snapshot: bool,
-    /// Under `REPEATABLE READ`, how many more statements may read tables. No snapshot outlasts its
-    /// statement, so there is only one.
-    pub remaining_read_count: Option<usize>,
+    pub is_repeatable_read: bool,
+    /// Under `REPEATABLE READ`, set by the first statement that reads a table or names a restore point.
+    pub snapshot: Option<Arc<TransactionSnapshot>>,
 }
 
 /// `None` where the transaction changed nothing.
@@ -265,9 +266,10 @@ impl Session {
                     && is_at_start
                     && modes.is_read_only.unwrap_or(self.is_read_only()) =>
             {
-                self.transaction.remaining_read_count = Some(1);
-                self.store_access_mode(true)?;
+                self.begin_repeatable_read()?
             }
+            Some(IsolationLevel::RepeatableRead)
+                if !is_session && self.transaction.is_repeatable_read => {}
             Some(IsolationLevel::RepeatableRead) => {
                 return Err(Error::unsupported(
                     "isolation level REPEATABLE READ, other than at the start of a read-only transaction,",
@@ -277,13 +279,13 @@ impl Session {
                 return Err(Error::unsupported("isolation level SERIALIZABLE"));
             }
             Some(IsolationLevel::ReadCommitted)
-                if !is_session && self.transaction.remaining_read_count.is_some() =>
+                if !is_session && self.transaction.is_repeatable_read =>
             {
                 if !is_at_start {
                     let message = "the isolation level must be set before any query or savepoint";
                     return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
                 }
-                self.transaction.remaining_read_count = None;
+                self.transaction.is_repeatable_read = false;
                 self.store_access_mode(true)?;
             }
             Some(IsolationLevel::ReadCommitted) | None => {}
@@ -295,13 +297,9 @@ impl Session {
         Ok(StatementResult::from_tag("SET"))
     }
 
-    /// Is called before each snapshot of committed tables.
-    pub(crate) fn claim_snapshot(&mut self) -> Result<()> {
-        if let Some(count) = &mut self.transaction.remaining_read_count {
-            let feature = "a second statement that reads tables under REPEATABLE READ";
-            *count = count.checked_sub(1).ok_or_else(|| Error::unsupported(feature))?;
-        }
-        Ok(())
+    pub(crate) fn begin_repeatable_read(&mut self) -> Result<()> {
+        self.transaction.is_repeatable_read = true;
+        self.store_access_mode(true)
     }
 
     pub(crate) fn get_settings(&self) -> &Settings {
@@ -351,7 +349,7 @@ impl Session {
     fn change_access_mode(&mut self, is_read_only: bool) -> Result<()> {
         let message = match &self.transaction {
             _ if is_read_only || !self.is_read_only() => None,
-            Transaction { remaining_read_count: Some(_), .. } => {
+            Transaction { is_repeatable_read: true, .. } => {
                 Some("a REPEATABLE READ transaction must stay read-only")
             }
             Transaction { savepoints, .. } if !savepoints.is_empty() => {
@@ -371,7 +369,7 @@ impl Session {
     fn store_access_mode(&mut self, is_read_only: bool) -> Result<()> {
         let current = &mut self.transaction.settings.current;
         let current = current.get_or_insert_with(|| self.committed_settings.clone());
-        current.set_repeatable_read(self.transaction.remaining_read_count.is_some());
+        current.set_repeatable_read(self.transaction.is_repeatable_read);
         current.set_value(READ_ONLY, format_boolean(is_read_only))
     }
 

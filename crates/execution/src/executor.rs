@@ -48,6 +48,10 @@ impl ProgramRunner for RankExecutor {
             ProgramKind::Sizing => Box::pin(async move {
                 decode_message::<SizingProgram>(&program.bytes)?.run(self, rank, channel).await
             }),
+            ProgramKind::Empty => Box::pin(async move {
+                rank.deliver_answer(Default::default(), channel.get_logical_time());
+                Ok(())
+            }),
             ProgramKind::Refresh => Box::pin(async move {
                 let program: RefreshProgram = decode_message(&program.bytes)?;
                 program.run(&self.metadata, rank, channel).await

@@ -25,6 +25,7 @@ use crate::rank::{Origin, RootEvent, RootInput, start_rank};
 use crate::registry::RankEnd;
 use crate::resumption::{Resumption, RetainedSnapshot};
 use crate::retained::{ANNOUNCEMENT_INTERVAL, Announcement, Generation, announce_retention};
+use crate::snapshots::SnapshotAccess;
 use crate::wire::{Header, PinSource};
 use crate::{Failure, Fault, JobId, JobNode, JobResult, Program, Stale, is_binding_valid};
 
@@ -105,6 +106,7 @@ pub(crate) struct JobAttempt {
     pub pins_first: bool,
     /// The snapshot that the job resumes, if any. The job stores its own once that is retained.
     pub snapshot: Arc<Mutex<Option<RetainedSnapshot>>>,
+    pub snapshot_access: SnapshotAccess,
 }
 
 pub(crate) async fn run_job(
@@ -125,7 +127,7 @@ pub(crate) async fn run_job(
 async fn coordinate_job(
     node: &Arc<JobNode>,
     job: Job<'_>,
-    JobAttempt { id, pins_first, snapshot }: JobAttempt,
+    JobAttempt { id, pins_first, snapshot, snapshot_access }: JobAttempt,
 ) -> JobResult<JobOutput> {
     let ranks = job.control_tree.list_members();
     if !job.homes.is_subset(&ranks) {
@@ -147,7 +149,7 @@ async fn coordinate_job(
         }
         None => (PinSource::New, Instant::now()),
     };
-    let header = job.build_header(node, pin_source, pins_first)?;
+    let header = job.build_header(node, pin_source, snapshot_access, pins_first)?;
     let generation = header.get_generation(id);
     let mut announcement_time = start_time + job.get_announcement_age();
     let retain_snapshot = || {
@@ -265,6 +267,7 @@ impl Job<'_> {
         &self,
         node: &JobNode,
         pin_source: PinSource,
+        snapshot_access: SnapshotAccess,
         has_lease_expired: bool,
     ) -> JobResult<Header> {
         let topology = &self.catalog.topology;
@@ -278,7 +281,9 @@ impl Job<'_> {
         };
         let pin_time = if has_lease_expired { max_lease } else { node.pin_time.get_average() };
         // A single pin is a snapshot by itself.
-        let is_fenced = self.is_fenced && !matches!(pin_source, PinSource::Retained(_));
+        let is_fenced = self.is_fenced
+            && !matches!(pin_source, PinSource::Retained(_))
+            && snapshot_access.get_read_id().is_none();
         let pin_schedule = (is_fenced && self.homes.len() > 1).then(|| {
             PinSchedule::new(self.control_tree, &self.homes, get_delay, pin_time, max_lease)
         });
@@ -292,6 +297,7 @@ impl Job<'_> {
             pin_source,
             read_filter: (pin_schedule.as_ref())
                 .map_or_else(Arc::default, |_| Arc::new(self.read_filter.clone())),
+            snapshot_access,
             pin_schedule,
             timeout_seconds: u32::try_from(self.timeout.as_secs() + 2).unwrap_or(u32::MAX),
             caches_messages: self.caches_messages,

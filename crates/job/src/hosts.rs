@@ -74,7 +74,8 @@ impl RetryState {
         if let Some(host) = self.probed_hosts.get(&home).filter(|host| hosts.contains(host)) {
             return Some(*host);
         }
-        let request = JobRequest::ProbeFragment { home, tables: tables.to_vec() };
+        let snapshot = self.snapshot_access.get_read_id();
+        let request = JobRequest::ProbeFragment { home, tables: tables.to_vec(), snapshot };
         for host in hosts {
             if node.mesh.send_request(host, &request, node.store.get_max_lease()).await == Ok(true)
             {

@@ -35,6 +35,7 @@ mod retrier;
 mod retry;
 mod retry_queue;
 mod row_summary;
+mod snapshots;
 mod wire;
 
 pub use binding::{are_definitions_current, is_binding_valid};
@@ -49,4 +50,5 @@ pub use resumption::Resumption;
 pub use retrier::Retrier;
 pub use retry::{Feedback, RetryLimits};
 pub use row_summary::{RowSummaries, RowSummary};
+pub use snapshots::{SnapshotLease, SnapshotRequest};
 pub use wire::{Program, ProgramKind};

@@ -52,6 +52,8 @@ pub struct Rank {
     /// False on a relay, and if the snapshot includes uncommitted writes. Then nothing that is
     /// derived from it is worth keeping.
     pub is_snapshot_committed: bool,
+    /// Whether the rank reads a retained snapshot, which may be days old.
+    pub is_snapshot_retained: bool,
     /// Whether an earlier job has run the same program on the same snapshot.
     pub is_resumption: bool,
     retained: Option<Arc<RetainedRank>>,
@@ -294,6 +296,7 @@ impl RankTask {
             homes: header.homes.clone(),
             local,
             is_snapshot_committed: false,
+            is_snapshot_retained: header.snapshot_access.get_read_id().is_some(),
             is_resumption: header.is_resumption(),
             retained: self.retained.clone(),
             events,
@@ -446,7 +449,8 @@ impl RankTask {
             let pin = retained.as_ref().and_then(|retained| retained.get_pin());
             return Ok((pin.ok_or(Fault::SnapshotLost)?, None));
         }
-        let pin = node.store.pin(self.rank, &header.tables, lease).await.map_err(|error| {
+        let pin = node.pin_rows(header.snapshot_access, self.rank, &header.tables, lease);
+        let pin = pin.await.map_err(|error| {
             if error.state == SqlState::UNAVAILABLE {
                 Failure::from(Fault::Unreadable(self.rank))
             } else {

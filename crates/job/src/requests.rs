@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_runtime::{Digest, encode_message};
 use cutwise_transport::{Class, Request, Service};
-use cutwise_types::{NodeId, Position, TableId};
+use cutwise_types::{NodeId, Position, SnapshotId, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::retained::retain_version;
+use crate::snapshots::SnapshotAccess;
 use crate::{Failure, JobId, JobNode};
 
 #[derive(Serialize, Deserialize)]
@@ -16,7 +17,7 @@ pub(crate) enum JobRequest {
     /// Sent to the coordinator of `jobs`. The reply is `()`.
     ReportFailure { jobs: Vec<JobId>, failure: Failure },
     /// The reply is whether the receiver can pin `tables` of `home`.
-    ProbeFragment { home: NodeId, tables: Vec<TableId> },
+    ProbeFragment { home: NodeId, tables: Vec<TableId>, snapshot: Option<SnapshotId> },
     /// The reply has a `RankState` for each rank.
     ProbeRanks(Vec<(JobId, NodeId)>),
     /// Makes the receiver pin its copy of the fragment of `rank` at `position`. The reply is `()`.
@@ -27,6 +28,10 @@ pub(crate) enum JobRequest {
     ProbeRetainedPin { snapshot: JobId, rank: NodeId },
     /// The reply is `Option<Bytes>`.
     FetchDictionary(Digest),
+    /// The reply is whether the receiver has retained `tables` of `home` at `position` under `id`.
+    RetainSnapshot { id: SnapshotId, home: NodeId, position: Position, tables: Vec<TableId> },
+    /// Has no reply.
+    RenewSnapshot(SnapshotId),
 }
 
 impl Request for JobRequest {
@@ -47,8 +52,17 @@ pub(crate) async fn handle_request(node: Arc<JobNode>, request: JobRequest) -> B
             node.registry.fail_coordinated_jobs(&jobs, &failure);
             Bytes::new()
         }
-        JobRequest::ProbeFragment { home, tables } => {
-            encode_message(&node.store.pin(home, &tables, None).await.is_ok())
+        JobRequest::ProbeFragment { home, tables, snapshot } => {
+            let access = snapshot.map_or(SnapshotAccess::Current, SnapshotAccess::Read);
+            encode_message(&node.pin_rows(access, home, &tables, None).await.is_ok())
+        }
+        JobRequest::RetainSnapshot { id, home, position, tables } => {
+            let result = node.store.retain_snapshot_at(id, home, position, &tables).await;
+            encode_message(&result.is_ok())
+        }
+        JobRequest::RenewSnapshot(id) => {
+            node.store.renew_snapshot(id);
+            Bytes::new()
         }
         JobRequest::ProbeRanks(ranks) => encode_message(&node.registry.get_rank_states(&ranks)),
         JobRequest::RetainVersion { snapshot, rank, position, tables } => {

@@ -301,7 +301,7 @@ pub(crate) fn announce_retention(
     }
 }
 
-fn list_other_copies(node: &JobNode, home: NodeId) -> Vec<NodeId> {
+pub(crate) fn list_other_copies(node: &JobNode, home: NodeId) -> Vec<NodeId> {
     let catalog = node.catalog.get_snapshot();
     let copies = catalog.get_candidates(home).iter().copied().chain([home]);
     copies.filter(|&host| host != node.id && node.mesh.is_reachable(host)).collect()

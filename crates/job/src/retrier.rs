@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_types::{NodeSet, Result, TableId};
+use cutwise_types::{NodeSet, Result, SnapshotId, TableId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::coordinator::{JobAttempt, run_job};
 use crate::resumption::RetainedSnapshot;
 use crate::retry::{FailedAttempt, RetryState, decide_retry};
+use crate::snapshots::SnapshotAccess;
 use crate::{
     CostClass, Failure, Fault, Feedback, Job, JobId, JobNode, JobOutput, JobResult, Priority,
     ReplicaHosts, RetryLimits, Stale,
@@ -52,6 +53,16 @@ impl<F: Feedback> Retrier<F> {
             snapshot: Arc::default(),
             is_resuming: false,
         }
+    }
+
+    /// Makes every job read the retained snapshot `id`, if there is one, instead of the current rows.
+    pub fn with_snapshot(mut self, id: Option<SnapshotId>) -> Self {
+        self.set_snapshot_access(id.map_or(SnapshotAccess::Current, SnapshotAccess::Read));
+        self
+    }
+
+    pub(crate) fn set_snapshot_access(&mut self, access: SnapshotAccess) {
+        self.state.snapshot_access = access;
     }
 
     pub fn get_feedback(&self) -> &F {
@@ -104,7 +115,8 @@ impl<F: Feedback> Retrier<F> {
             self.snapshot = Arc::default();
         }
         let pins_first = self.state.has_lease_expired && !self.is_resuming;
-        let attempt = JobAttempt { id, pins_first, snapshot: self.snapshot.clone() };
+        let (snapshot, snapshot_access) = (self.snapshot.clone(), self.state.snapshot_access);
+        let attempt = JobAttempt { id, pins_first, snapshot, snapshot_access };
         let node = self.node.clone();
         async move { run_job(&node, job, attempt).await }
     }
@@ -117,6 +129,7 @@ impl<F: Feedback> Retrier<F> {
     /// Returns a retrier with the same priority, for a job that is not the attempt's own.
     pub fn fork(&self) -> Retrier {
         Retrier::new(self.node.clone(), self.priority, self.limits, ())
+            .with_snapshot(self.state.snapshot_access.get_read_id())
     }
 
     /// Waits until the next attempt may start, or returns the final error. Returns the statistics

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use tokio::time::Instant;
 
+use crate::snapshots::SnapshotAccess;
 use crate::{Failure, Fault, Stale};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
@@ -40,6 +41,8 @@ pub(crate) struct RetryState {
     /// The hosts that have passed a probe since then.
     pub probed_hosts: BTreeMap<NodeId, NodeId>,
     pub has_lease_expired: bool,
+    /// What each attempt pins and probes.
+    pub snapshot_access: SnapshotAccess,
     failure_count: usize,
     /// The jobs that a fault has ended.
     pub abort_count: usize,

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::mesh_view::{ReplicaHosts, find_host};
 use crate::pin_schedule::PinSchedule;
 use crate::retained::{Announcement, Generation};
+use crate::snapshots::SnapshotAccess;
 use crate::{CostClass, JobId};
 
 /// Travels in the flow of its job, and may arrive more than once.
@@ -79,6 +80,7 @@ pub(crate) struct Header {
     pub homes: NodeSet,
     pub tables: Vec<TableId>,
     pub pin_source: PinSource,
+    pub snapshot_access: SnapshotAccess,
     /// `None` if the ranks need not fence.
     pub pin_schedule: Option<PinSchedule>,
     /// The fences delay no insertion that this rejects.
@@ -138,4 +140,6 @@ pub enum ProgramKind {
     Query,
     Refresh,
     Sizing,
+    /// The job only pins.
+    Empty,
 }

@@ -26,7 +26,7 @@ pub(crate) async fn scan_rank_keys(
         let Some(epoch) = metadata.epochs.find_epoch(metadata_id, rank.id(), version) else {
             return Ok(None);
         };
-        let keeps_scan = rank.is_snapshot_committed;
+        let keeps_scan = rank.is_snapshot_committed && !rank.is_snapshot_retained;
         let keys = epoch.scan_keys(metadata, definition, sides, &rank.local, keeps_scan).await?;
         Ok(keys.map(|keys| (epoch, keys)))
     };

@@ -130,7 +130,8 @@ impl<'a> QueryRun<'a> {
             request,
             homes,
             tables: tables.into_iter().collect(),
-            retrier: Retrier::new(node.clone(), priority, limits, feedback),
+            retrier: Retrier::new(node.clone(), priority, limits, feedback)
+                .with_snapshot(options.snapshot.filter(|_| !matches!(mode, Mode::Setup { .. }))),
             shape: compute_shape(&request.plan),
             route_seed: node.draw_random(),
             hosts: ReplicaHosts::new(),
@@ -378,7 +379,14 @@ impl<'a> QueryRun<'a> {
         self.request.unavailable_homes.send_replace(unavailable_homes.clone());
         let (plan, timeout) = (&self.request.plan, self.request.options.unavailable_timeout);
         let mut error = create_unavailable_error(plan, catalog, &unavailable_homes, timeout);
-        error.message += &self.node.store.format_recovery_hint(&unavailable_homes);
+        error.message += &match self.request.options.snapshot {
+            Some(_) => {
+                " (the query reads a snapshot, which copies discard for lack of disk space; \
+                that of a transaction also ends when all restart, or with VACUUM FULL)"
+                    .into()
+            }
+            None => self.node.store.format_recovery_hint(&unavailable_homes),
+        };
         Err(Fault::Unavailable(error).into())
     }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use cutwise_catalog::CatalogSnapshot;
+use cutwise_catalog::{CatalogSnapshot, SnapshotContents};
 use cutwise_execution::RankExecutor;
 use cutwise_inference::InferenceCache;
-use cutwise_job::JobNode;
+use cutwise_job::{JobNode, SnapshotLease, SnapshotRequest};
 use cutwise_metadata::prepare_all_metadata;
 use cutwise_runtime::Share;
 use cutwise_trace::QueryTrace;
@@ -78,6 +78,19 @@ impl Executor {
         request.options.caches_plans = false;
         let mode = if is_analyzed { Mode::ExplainAnalyze } else { Mode::Explain };
         Box::pin(async move { QueryRun::new(&self.state, &request, mode).explain(mode).await })
+    }
+
+    /// Takes a snapshot for later queries, with the priority of one that is submitted at `submission_time`.
+    pub fn create_snapshot<'a>(
+        &'a self,
+        request: SnapshotRequest<'a>,
+        submission_time: i64,
+        share: Share,
+    ) -> BoxFuture<'a, Result<(SnapshotContents, SnapshotLease)>> {
+        let node = &self.state.node;
+        Box::pin(
+            node.create_snapshot(request, node.job_ids.assign_priority(submission_time, share)),
+        )
     }
 
     /// Returns those of `homes` that no reachable node can pin.

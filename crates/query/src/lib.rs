@@ -27,8 +27,8 @@ use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 pub use cutwise_execution::CacheMode;
 pub use cutwise_job::{
-    JobNodeConfig as ExecutorConfig, RowSummaries, RowSummary, SnapshotOverlay,
-    are_definitions_current, is_binding_valid,
+    JobNodeConfig as ExecutorConfig, RowSummaries, RowSummary, SnapshotLease, SnapshotOverlay,
+    SnapshotRequest, are_definitions_current, is_binding_valid,
 };
 use cutwise_planner::{PlannedQuery, PlannerOptions};
 use cutwise_types::Batch;
@@ -83,6 +83,8 @@ pub struct QueryOptions {
     /// Whether the fences delay only the writes that can change this plan's result. It must be false
     /// if anything else reads the snapshot.
     pub narrows_fences: bool,
+    /// The retained snapshot to read instead of the current rows.
+    pub snapshot: Option<cutwise_types::SnapshotId>,
 }
 
 impl Default for QueryOptions {
@@ -98,6 +100,7 @@ impl Default for QueryOptions {
             forces_resumption: false,
             summarizes_rows: false,
             narrows_fences: false,
+            snapshot: None,
         }
     }
 }

@@ -264,7 +264,7 @@ impl Clients {
 }
 
 /// A NULL becomes a value that the model never produces.
-fn convert_rows(result: StatementResult) -> Vec<Row> {
+pub fn convert_rows(result: StatementResult) -> Vec<Row> {
     let rows = result.rows.expect("a query returns rows").batch.to_rows();
     let convert_row = |row: &Vec<cutwise_types::Value>| {
         [0, 1, 2].map(|index| row[index].as_integer().unwrap_or(i64::MIN))

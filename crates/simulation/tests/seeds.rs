@@ -65,6 +65,11 @@ fn snapshots_keep_the_order_of_writes_that_pass_their_fences() {
 }
 
 #[test]
+fn snapshots_keep_their_rows_under_faults() {
+    check_simulation("--schedule=snapshots --seed-count=16");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn equal_seeds_give_equal_histories() {
     let run_seeds = || run_simulation("--seed-count=16", None).unwrap();

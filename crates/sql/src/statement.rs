@@ -21,6 +21,13 @@ pub enum Statement {
         query: Query,
         signals: Vec<(usize, Signal)>,
     },
+    /// A query that calls `pg_create_restore_point` or `pg_drop_restore_point`.
+    ChangeRestorePoints {
+        action: RestorePointAction,
+        /// Has a name and a lifetime for each call.
+        arguments: Query,
+        column: OutputColumn,
+    },
     Explain {
         query: Query,
         is_analyze: bool,
@@ -100,6 +107,8 @@ pub enum Statement {
     ShowTopology,
     Begin(TransactionModes),
     /// `SET TRANSACTION`, or `SET SESSION CHARACTERISTICS AS TRANSACTION` if `is_session`.
+    /// `SET TRANSACTION SNAPSHOT`, with the name of a restore point.
+    SetSnapshot(String),
     SetTransaction {
         modes: TransactionModes,
         is_session: bool,
@@ -159,6 +168,12 @@ pub struct Query {
     /// A normalized plan whose output columns correspond to `columns` by position.
     pub plan: Plan,
     pub columns: Vec<OutputColumn>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestorePointAction {
+    Create,
+    Drop,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -335,6 +350,7 @@ impl Statement {
                 | Savepoint(_)
                 | ReleaseSavepoint(_)
                 | RollbackToSavepoint(_)
+                | SetSnapshot(_)
                 | SetTransaction { .. }
                 | Set { .. }
                 | Reset(_)
@@ -353,6 +369,7 @@ impl Statement {
         };
         match self {
             Self::Query(query) | Self::SignalSessions { query, .. } => Some(query.columns.clone()),
+            Self::ChangeRestorePoints { column, .. } => Some(vec![column.clone()]),
             Self::Fetch { columns, .. } => columns.clone(),
             Self::Explain { .. } => create_text_columns(&["QUERY PLAN"]),
             Self::Show(Some(name)) => create_text_columns(&[name]),

@@ -26,7 +26,7 @@ use crate::local::segment_files::HeldSegment;
 use crate::pin::create_snapshot;
 use crate::protocol::Request;
 use crate::replica::handlers::STAGE_REPLY_INTERVAL;
-use crate::space::check_own_space;
+use crate::space::{check_own_space, make_room};
 
 /// Rows that take more memory than this do not travel in the log.
 pub(crate) const MAX_INLINE_BYTES: usize = 128 << 10;
@@ -130,6 +130,7 @@ impl BulkLoad {
 
     async fn store_segments(&mut self, segments: Vec<Bytes>) -> Result<()> {
         for bytes in segments {
+            make_room(&self.context, bytes.len()).await;
             check_own_space(&self.context)?;
             let segment = self.rows.copy.segments.store_segment(bytes).await?;
             if segment.has_unordered_keys(&self.rows.schema.primary_key) {

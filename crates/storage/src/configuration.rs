@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_runtime::Stopwatch;
-use cutwise_types::{NodeId, NodeSet, PossibleLoss, TableId, TableSchema};
+use cutwise_types::{NodeId, NodeSet, PossibleLoss, SnapshotId, TableId, TableSchema};
 
 use crate::Position;
 use crate::fragment::Fragment;
@@ -43,6 +43,15 @@ pub struct StoreConfiguration {
     pub possible_losses: BTreeMap<NodeId, PossibleLoss>,
     /// A table below this identifier that is not in `tables` was dropped.
     pub next_table_id: TableId,
+    pub restore_points: BTreeMap<SnapshotId, RestorePointState>,
+}
+
+#[derive(Clone, Debug)]
+pub struct RestorePointState {
+    pub name: String,
+    /// The first catalog version that has it.
+    pub creation_version: u64,
+    pub homes: NodeSet,
 }
 
 /// Shows that the configuration has every change that ends a read of a copy on this node.

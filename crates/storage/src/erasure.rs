@@ -12,6 +12,7 @@ use crate::context::{Context, create_refusal};
 use crate::local::LocalCopy;
 use crate::local::compactor::run_merge;
 use crate::local::log_writer::list_used_segments;
+use crate::local::snapshots::maintenance::erase_retained_rows;
 use crate::local::state::CopyState;
 use crate::replica::{free_obsolete_rows, is_former_candidate};
 use crate::survey::describe_copies;
@@ -115,9 +116,10 @@ impl Erasure<'_> {
     async fn rewrite_files(&self) -> Result<()> {
         let tables = self.list_tables(&self.copy.read_state());
         let stored_ids = list_used_segments(&self.copy.read_state());
-        for table in tables {
+        for &table in &tables {
             self.rewrite_parts(table).await?;
         }
+        erase_retained_rows(self.context, self.copy, &tables).await?;
         // The checkpoint replaces the entries in the log, and removes the segments that are unused.
         let used_ids = list_used_segments(&self.copy.read_state());
         let mut old_ids = &stored_ids - &used_ids;

@@ -32,7 +32,9 @@ mod survivors;
 mod write;
 
 pub use bulk::{BulkLoad, StagedDeletion, StagedRows};
-pub use configuration::{HandoverState, QuorumRead, SealState, StoreConfiguration};
+pub use configuration::{
+    HandoverState, QuorumRead, RestorePointState, SealState, StoreConfiguration,
+};
 pub use cutwise_disk::{Disk, FileSystemDisk};
 #[cfg(feature = "testing")]
 pub use cutwise_disk::{DiskImage, MemoryDisk};
@@ -42,6 +44,7 @@ pub use fragment::keys::{check_added_key, create_duplicate_key_error, find_rows_
 pub use home::absent_candidate::HandoverProof;
 #[cfg(feature = "testing")]
 pub use local::loader::read_watermark;
+pub use local::snapshots::{RestorePointUsage, SNAPSHOT_LEASE};
 pub use local::versions::VERSION_RETENTION;
 pub use pin::{Fence, Pin, compute_max_lease};
 pub use read_filter::{Comparison, Conjunction, ReadFilter};

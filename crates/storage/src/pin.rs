@@ -56,6 +56,7 @@ pub struct Pin {
     pub snapshots: BTreeMap<TableId, TableSnapshot>,
     pub position: Position,
     pub fence: Fence,
+    pub(crate) fragment: Fragment,
 }
 
 /// Delays the acknowledgement of later writes until it is dropped or its lease expires.
@@ -80,7 +81,7 @@ impl Pin {
         {
             return Err(create_refusal(describe_joining_home(&fence.context, fence.copy.home)));
         }
-        Ok(Self { snapshots, position: fragment.position, fence })
+        Ok(Self { snapshots, position: fragment.position, fence, fragment: fragment.clone() })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cutwise_segment::SegmentId;
-use cutwise_types::{NodeId, TableId};
+use cutwise_types::{NodeId, SnapshotId, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
@@ -68,6 +68,10 @@ pub(crate) enum Request {
     RenewReadLease { catalog_version: u64 },
     /// Returns the ranges of row ids that the parts of a table span, also if the receiver has no copy.
     ListStoredIds(TableId),
+    /// Returns the manifest of a retained version, as a [`Transfer`].
+    ReadVersion(SnapshotId),
+    /// Returns the restore points of which the copy has stored every row.
+    ListVersions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use crate::divergence::describe_lineage;
 use crate::home::lost_rows::list_stored_ids;
 use crate::local::fetcher::{read_segment_chunk, serve_rows};
 use crate::local::id_sets::poll_set_download;
+use crate::local::snapshots::repair::{describe_version, list_stored_versions};
 use crate::protocol::Request;
 use crate::read_lease::grant_read_lease;
 use crate::replica::handlers;
@@ -106,6 +107,8 @@ impl Store {
             Request::ReadSegment { id, offset } => {
                 encode_reply(read_segment_chunk(copy, id, offset)?)
             }
+            Request::ReadVersion(id) => encode_reply(describe_version(copy, id).await?),
+            Request::ListVersions => encode_reply(list_stored_versions(copy)),
             Request::SolicitSession if is_to_home => {
                 copy.update_state(|state| state.handle_probe_request(source));
                 encode_reply(())

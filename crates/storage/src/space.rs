@@ -4,6 +4,7 @@
 //! segment. So the node holds a reserve. When the disk fills, only those writes use the reserve, and
 //! the node stores no new rows until it has the whole reserve again.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -19,12 +20,15 @@ use crate::fragment::Fragment;
 use crate::fragment::image::{count_bitmap_bytes, estimate_image_bytes};
 use crate::local::LocalCopy;
 use crate::local::log_writer::list_used_segments;
+use crate::local::snapshots::eviction::{evict_retained_rows, has_evictable_rows};
 use crate::replica::solicit_probe;
 
 /// Covers the catalog's files and the entries that were admitted before the disk filled.
 const BASE_RESERVE_BYTES: u64 = 256 << 10;
 /// The disk is full below this free space, until it has twice as much beside the reserve.
 const MIN_AVAILABLE_BYTES: u64 = 32 << 10;
+/// Retained versions leave an eighth of the size of the current segments free, within these bounds.
+const HEADROOM_BYTES: RangeInclusive<u64> = 128 << 10..=256 << 20;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const FULL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -34,6 +38,10 @@ pub(crate) struct DiskSpace {
     remainder: watch::Sender<Option<u64>>,
     /// The same, whether or not the disk is full. It includes the reserve.
     spare_bytes: AtomicU64,
+    /// The free bytes beyond twice the headroom, into which a retained version may grow.
+    retention_bytes: AtomicU64,
+    /// Whether a retained version takes space. Is set at each measurement.
+    has_evictable_rows: watch::Sender<bool>,
     failed_write: Notify,
 }
 
@@ -69,6 +77,11 @@ impl DiskSpace {
             <= self.spare_bytes.load(Ordering::Relaxed)
     }
 
+    /// Whether a retained version may fetch rows, of which it has discarded `evicted_bytes`.
+    pub fn admits_retained_bytes(&self, evicted_bytes: u64) -> bool {
+        evicted_bytes < self.retention_bytes.load(Ordering::Relaxed)
+    }
+
     /// Marks the disk as full after a write has failed for lack of space.
     pub fn report_failed_write(&self) {
         self.failed_write.notify_one();
@@ -83,6 +96,24 @@ pub(crate) async fn measure_log_space(context: &Context, copy: &LocalCopy) -> u6
         measure_free_bytes(&*disk).saturating_sub(estimate_image_bytes(&fragment) as u64)
     })
     .await
+}
+
+/// Returns whether a file of `byte_count` bytes fits beside the reserve. If necessary, retained versions
+/// give up their space first.
+pub(crate) async fn make_room(context: &Context, byte_count: usize) -> bool {
+    loop {
+        let disk = context.disk.clone();
+        let available_bytes = run_blocking(move || disk.get_available_bytes()).await;
+        if !available_bytes.is_ok_and(|count| count < byte_count as u64) {
+            return true;
+        }
+        let mut measurements = context.space.has_evictable_rows.subscribe();
+        if !*measurements.borrow_and_update() {
+            return false;
+        }
+        context.space.report_failed_write();
+        measurements.changed().await.ok();
+    }
 }
 
 /// Includes the reserve. Without a measurement, only a failed write or allocation shows a full disk.
@@ -118,13 +149,24 @@ pub(crate) async fn manage_space(store: Store) {
         let fragments =
             Vec::from_iter(copies.iter().map(|copy| copy.read_state().fragment.clone()));
         let disk = context.disk.clone();
-        let spare_bytes;
-        (reserve, spare_bytes) = run_blocking(move || {
+        let (spare_bytes, available_bytes, headroom_bytes);
+        (reserve, spare_bytes, available_bytes, headroom_bytes) = run_blocking(move || {
             let sizes = ReserveSizes::from_fragments(&fragments);
             let spare_bytes = reserve.adjust_size(&*disk, sizes, has_write_failed);
-            (reserve, spare_bytes)
+            let available_bytes = disk.get_available_bytes().unwrap_or(u64::MAX);
+            (reserve, spare_bytes, available_bytes, compute_headroom(&fragments))
         })
         .await;
+        let retention_bytes = available_bytes.saturating_sub(2 * headroom_bytes);
+        context.space.retention_bytes.store(retention_bytes, Ordering::Relaxed);
+        // No write is refused while a retained version has space to give up.
+        if (reserve.is_full || available_bytes < headroom_bytes)
+            && evict_retained_rows(context, &copies).await
+        {
+            (reserve.is_full, has_write_failed) = (context.space.is_full(), false);
+            continue;
+        }
+        context.space.has_evictable_rows.send_replace(has_evictable_rows(&copies));
         context.space.spare_bytes.store(spare_bytes, Ordering::Relaxed);
         let remainder = reserve.is_full.then_some(spare_bytes);
         let previous = context.space.remainder.send_replace(remainder);
@@ -143,6 +185,12 @@ pub(crate) async fn manage_space(store: Store) {
         let interval = if reserve.is_full { FULL_POLL_INTERVAL } else { POLL_INTERVAL };
         has_write_failed = timeout(interval, context.space.failed_write.notified()).await.is_ok();
     }
+}
+
+fn compute_headroom(fragments: &[Fragment]) -> u64 {
+    let tables = fragments.iter().flat_map(|fragment| fragment.tables.values());
+    let sizes = tables.flat_map(|table| table.list_segments()).map(|segment| segment.count_bytes());
+    (sizes.sum::<usize>() as u64 / 8).clamp(*HEADROOM_BYTES.start(), *HEADROOM_BYTES.end())
 }
 
 /// A checkpoint removes the segments whose rows were all deleted.

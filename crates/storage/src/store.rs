@@ -1,6 +1,6 @@
 //! The handle to a node's storage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -29,6 +29,9 @@ use crate::local::log_format::{Integrity, get_log_name, parse_log_name};
 use crate::local::log_writer::run_log_writer;
 use crate::local::scrubber::{discard_corrupted_segments, run_scrubber};
 use crate::local::segment_files::SegmentFiles;
+use crate::local::snapshots::files::FileName;
+use crate::local::snapshots::maintenance::maintain_versions;
+use crate::local::snapshots::repair::repair_versions;
 use crate::local::state::{CopyState, Role};
 use crate::local::summarizer::run_summarizer;
 use crate::local::versions::expire_versions;
@@ -401,7 +404,9 @@ impl Store {
         let names = disk.list_files()?;
         let has_own_log = names.contains(&get_log_name(self.shared.context.node));
         self.shared.has_new_disk.store(!has_own_log, Ordering::Relaxed);
-        names.iter().filter_map(|name| parse_log_name(name)).map(load).collect()
+        let parse_home =
+            |name: &String| parse_log_name(name).or_else(|| Some(FileName::parse_name(name)?.home));
+        BTreeSet::from_iter(names.iter().filter_map(parse_home)).into_iter().map(load).collect()
     }
 
     fn create_empty_state(&self, home: NodeId) -> CopyState {
@@ -458,6 +463,8 @@ impl Store {
         context.spawn_task(run_indexer(context.clone(), copy.clone()));
         context.spawn_task(run_summarizer(context.clone(), copy.clone()));
         context.spawn_task(run_scrubber(copy.clone()));
+        context.spawn_task(maintain_versions(context.clone(), copy.clone()));
+        context.spawn_task(repair_versions(context.clone(), copy.clone()));
         if home == context.node {
             context.spawn_task(home::run_home(context.clone(), copy.clone(), write_lock.clone()));
             let publisher = home::reader::publish_readability(

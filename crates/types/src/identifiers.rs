@@ -16,6 +16,10 @@ impl NodeId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u32);
 
+/// Identifies a snapshot that outlasts a statement: that of a transaction or of a restore point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SnapshotId(pub u64);
+
 /// Identifies a log entry and the history before it. Among the copies of a fragment, the one with
 /// the greatest position has every confirmed entry.
 #[derive(

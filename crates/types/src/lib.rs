@@ -37,7 +37,7 @@ pub use exact_float::{
     ExactFloat, FloatFormat, create_float_overflow_error, decompose_float, is_negative_zero,
 };
 pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash_value, mix_bits};
-pub use identifiers::{NodeId, NodeSet, Position, TableId};
+pub use identifiers::{NodeId, NodeSet, Position, SnapshotId, TableId};
 pub use inline_text::{MAX_INLINE_LENGTH, NumberedTextBuilder, Text};
 pub use key_hash::{MAX_KEY_DIGIT_COUNT, StemHash, hash_key_text, hash_key_texts};
 pub use numeric::{MAX_RESULT_SCALE, Numeric, Rounding, compute_power_of_ten};

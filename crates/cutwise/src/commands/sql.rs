@@ -55,13 +55,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// Whether `statements` end inside a transaction block that may have changed something.
 fn has_uncommitted_write(statements: &[ParsedStatement]) -> bool {
-    use Statement::{Begin, Commit, Rollback, Set, SetTransaction, Show};
+    use Statement::{Begin, Commit, Rollback, Set, SetSnapshot, SetTransaction, Show};
     let (mut is_in_block, mut may_have_written) = (false, false);
     for statement in statements {
         match statement.get_command() {
             Some(Begin(_)) => is_in_block = true,
             Some(Commit | Rollback) => (is_in_block, may_have_written) = (false, false),
-            Some(Set { .. } | SetTransaction { .. } | Show(_)) => {}
+            Some(Set { .. } | SetSnapshot(_) | SetTransaction { .. } | Show(_)) => {}
             _ => may_have_written |= !statement.is_query(),
         }
     }

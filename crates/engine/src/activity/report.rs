@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use super::SessionEntry;
 use super::timeline::describe_timeline;
+use crate::snapshots::RestorePointReports;
 use crate::{Node, TransactionStatus};
 
 /// PostgreSQL's replacement for the text of another role's query.
@@ -27,6 +28,7 @@ pub struct ActivityFilter {
     /// Selects only this query, with its whole text and its plan.
     pub query_id: Option<u64>,
     pub includes_links: bool,
+    pub includes_restore_points: bool,
     /// Selects only this query, with its trace, which its node gathers first.
     pub traced_query_id: Option<u64>,
 }
@@ -39,6 +41,7 @@ pub struct ActivityReport {
     /// Running queries come first, and then the others by their time since they ended.
     pub queries: Vec<QueryReport>,
     pub links: Vec<LinkReport>,
+    pub restore_points: RestorePointReports,
 }
 
 /// The totals since `node` started.
@@ -123,6 +126,9 @@ impl ActivityReport {
                 .sessions
                 .extend(client_entries.map(|entry| describe_session(node, entry, viewer)));
         }
+        if filter.includes_restore_points {
+            report.restore_points = RestorePointReports::describe_node(node);
+        }
         if filter.includes_links {
             report.links.extend(node.mesh.list_link_statistics().iter().map(|link| LinkReport {
                 node: node.get_id(),
@@ -161,6 +167,7 @@ impl ActivityReport {
             self.sessions.extend(other.sessions);
             self.queries.extend(other.queries);
             self.links.extend(other.links);
+            self.restore_points.merge_reports(other.restore_points);
         }
         self.sessions.sort_by_key(|session| session.process_id);
         self.queries.sort_by_key(|query| query.age);

@@ -146,9 +146,11 @@ impl Session {
         let silent_nodes = topology.list_nodes().difference(&report.nodes);
         if !silent_nodes.is_empty() {
             let names = format_node_names(&topology, &silent_nodes);
-            self.notices.push(format!(
-                "left out the sessions and queries of {names}, which did not answer"
-            ));
+            let subject = match filter.includes_restore_points {
+                true => "restore point files",
+                false => "sessions and queries",
+            };
+            self.notices.push(format!("left out the {subject} of {names}, which did not answer"));
         }
         report
     }

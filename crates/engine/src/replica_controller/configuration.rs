@@ -2,7 +2,9 @@
 
 use cutwise_catalog::{CatalogSnapshot, ReplicaConfirmation};
 use cutwise_runtime::Stopwatch;
-use cutwise_storage::{HandoverState, QuorumRead, SealState, StoreConfiguration};
+use cutwise_storage::{
+    HandoverState, QuorumRead, RestorePointState, SealState, StoreConfiguration,
+};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -21,6 +23,12 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
                 dropped_nodes: handover.dropped_nodes.clone(),
             },
         )
+    });
+    let restore_points = catalog.restore_points.iter().map(|(name, restore_point)| {
+        let (contents, creation_version) =
+            (&restore_point.contents, restore_point.creation_version);
+        let (name, homes) = (name.clone(), contents.homes.clone());
+        (contents.id, RestorePointState { name, creation_version, homes })
     });
     StoreConfiguration {
         version: catalog.version,
@@ -43,6 +51,7 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
         tables: catalog.list_stored_tables(),
         schemas: catalog.tables.values().map(|schema| (schema.id, schema.clone())).collect(),
         next_table_id: catalog.next_table_id,
+        restore_points: restore_points.collect(),
     }
 }
 

@@ -9,6 +9,7 @@ mod advice;
 mod functions;
 mod objects;
 mod operations;
+mod restore_points;
 mod schema;
 mod trace;
 
@@ -47,6 +48,7 @@ const SYSTEM_TABLES: &[(&str, RowLister)] = &[
     ("queries", |node, context| activity::list_queries(node, context)),
     ("cluster_queries", |_, context| activity::list_cluster_queries(context)),
     ("sessions", |_, context| activity::list_sessions(context)),
+    ("restore_points", |_, context| restore_points::list_restore_points(context)),
     ("tables", |_, context| schema::list_tables(&context.catalog)),
     ("columns", |_, context| schema::list_columns(context)),
     ("constraints", |_, context| schema::list_constraints(&context.catalog)),

@@ -64,6 +64,7 @@ mod shared_keys;
 mod shared_runs;
 mod shuffles;
 mod sliced_index;
+mod snapshots;
 mod stages;
 mod stale_catalogs;
 mod statement_races;

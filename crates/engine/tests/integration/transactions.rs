@@ -163,34 +163,3 @@ async fn read_only_transaction_stays_read_only_after_a_query() {
         1: BEGIN; SAVEPOINT first; SET TRANSACTION READ ONLY; RELEASE first; SHOW transaction_read_only => [off]";
     check_on_new_cluster(&script).await;
 }
-
-#[tokio::test(start_paused = true)]
-async fn repeatable_read_counts_every_statement_that_reads_a_table() {
-    let mut script = "1: CREATE TEMPORARY TABLE report (name TEXT) => CREATE TABLE\n".to_owned();
-    for statement in [
-        "INSERT INTO report SELECT name FROM regions",
-        "INSERT INTO report SELECT id::text FROM counters",
-        "UPDATE report SET name = regions.name FROM regions",
-        "DELETE FROM report USING counters",
-        "EXPLAIN ANALYZE SELECT id FROM counters",
-    ] {
-        script += &format!(
-            "1: BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {statement}; TABLE report => []
-             1: {statement} => 0A000 second statement
-             1: ROLLBACK => ROLLBACK\n"
-        );
-    }
-    check_on_new_cluster(&script).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn repeatable_read_never_shows_a_second_snapshot() {
-    check_on_new_cluster(
-        "0: BEGIN ISOLATION LEVEL REPEATABLE READ => 0A000
-         0: BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM counters => [0]
-         0: SELECT count(*) FROM pg_tables => [2]
-         0: SELECT count(*) FROM counters => 0A000 second statement
-         1: BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION READ WRITE => 25001",
-    )
-    .await;
-}

@@ -11,6 +11,7 @@ mod outages;
 mod recovery;
 mod schedules;
 mod shared_runs;
+mod snapshots;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,6 +67,8 @@ pub enum Schedule {
     SharedRuns,
     /// Queries whose filters reject some of the concurrent writes. No seed selects it.
     NarrowFences,
+    /// Transactions and restore points. No seed selects it.
+    Snapshots,
     /// Nodes restart with `cluster_id` in their topology file. No seed selects it.
     RecoveryWithClusterId,
     /// A recovery that begins with backups on the disks of a write. No seed selects it.
@@ -92,6 +95,7 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
         Schedule::AbsentNode => scenario.run_absent_node_schedule().await,
         Schedule::NewKeys => scenario.run_new_key_schedule().await,
         Schedule::NarrowFences => scenario.run_narrow_fence_schedule().await,
+        Schedule::Snapshots => scenario.run_snapshot_schedule().await,
         Schedule::SharedRuns => scenario.run_shared_run_schedule().await,
         Schedule::Recovery | Schedule::RecoveryWithClusterId | Schedule::OldDisks => {
             scenario.run_recovery_schedule(schedule).await

@@ -151,6 +151,11 @@ impl Binder<'_> {
             (name, [_]) if super::signal::find_signal(name).is_some() => Err(Error::unsupported(
                 format_args!("{name} other than as an item of the outermost select list"),
             )),
+            (name, _) if super::restore_point::find_restore_point_action(name).is_some() => {
+                Err(Error::unsupported(format_args!(
+                    "{name} other than as the only item of the outermost select list"
+                )))
+            }
             ("current_setting", [name, rest @ ..]) if rest.len() < 2 => {
                 self.bind_current_setting(name, rest.first().copied())
             }

@@ -32,6 +32,7 @@ mod prepared;
 mod query;
 mod query_clauses;
 mod recursion;
+mod restore_point;
 mod scope;
 mod select;
 mod set_operation;

@@ -39,7 +39,10 @@ impl Binder<'_> {
                     self.declare_ctes(query.with.as_ref())?;
                     self.bind_general(statement)
                 }
-                _ => self.bind_query_statement(query),
+                _ => match self.bind_restore_point_call(query)? {
+                    Some(statement) => Ok(statement),
+                    None => self.bind_query_statement(query),
+                },
             },
             ast::Statement::Explain { statement, analyze, options, format: None, .. } => {
                 let ast::Statement::Query(query) = &**statement else {

@@ -145,6 +145,9 @@ fn parse_transaction_end(parser: &mut Parser) -> ParseResult<()> {
 }
 
 pub(super) fn parse_set(parser: &mut Parser) -> ParseResult<Statement> {
+    if consume_words(parser, "transaction snapshot") {
+        return Ok(Statement::SetSnapshot(parser.parse_literal_string()?));
+    }
     let is_session = consume_words(parser, "session characteristics as transaction");
     if is_session || consume_words(parser, "transaction") {
         let modes = parse_transaction_modes(parser)?;

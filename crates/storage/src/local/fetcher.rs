@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cutwise_runtime::{run_blocking, run_compute};
+use cutwise_runtime::run_compute;
 use cutwise_segment::{PartRows, Segment, SegmentId};
 use cutwise_transport::Class;
-use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
+use cutwise_types::{Error, NodeId, Result, SnapshotId, SqlState, TableId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use super::LocalCopy;
 use super::scrubber::discard_corrupted_segments;
 use super::segment_files::HeldSegment;
+use super::snapshots::find_fragment;
 use super::sources::SourceSearch;
 use super::state::CopyState;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
@@ -27,7 +28,7 @@ use crate::fragment::image::PartImage;
 use crate::fragment::table::{StoredPart, count_stored_bytes, get_span};
 use crate::monitor::Readiness;
 use crate::protocol::Request;
-use crate::space::create_full_disk_error;
+use crate::space::{create_full_disk_error, make_room};
 
 const CHUNK_BYTES: usize = 32 << 10;
 /// A chunk takes about 0.1 ms, and level 3 saves only 1% more.
@@ -55,6 +56,8 @@ pub(crate) struct RowRequest {
     row_id: u64,
     /// The row ids around `row_id` that are in none of the requester's parts.
     gap: Range<u64>,
+    /// `None` for the current rows.
+    pub snapshot: Option<SnapshotId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -158,7 +161,7 @@ pub(crate) fn create_row_request(fragment: &Fragment, table_id: TableId) -> Opti
         ..later.first().map_or(table.next_row_id, |stored| stored.part.first_row_id);
     let seed_checksum = fragment.seed_checksum;
     let incarnation_id = fragment.lineage.find_incarnation_id(row_id);
-    Some(RowRequest { seed_checksum, incarnation_id, table: table_id, row_id, gap })
+    Some(RowRequest { seed_checksum, incarnation_id, table: table_id, row_id, gap, snapshot: None })
 }
 
 /// Returns the requested part, and a hold on its segment if it has one.
@@ -222,11 +225,7 @@ pub(crate) async fn download_segment(
         context.call_peer::<SegmentChunk>(source, copy.home, request, Class::Background, timeout)
     };
     let first_chunk = read_chunk(0).await?;
-    let disk = context.disk.clone();
-    let available_bytes = run_blocking(move || disk.get_available_bytes()).await;
-    if context.space.is_full()
-        || available_bytes.is_ok_and(|count| count < first_chunk.segment_bytes as u64)
-    {
+    if !make_room(context, first_chunk.segment_bytes).await || context.space.is_full() {
         return Err(create_full_disk_error(context, [context.node]));
     }
     let mut content = first_chunk.decompress_content()?;
@@ -307,8 +306,11 @@ pub(crate) async fn serve_rows(
 
 /// Returns the part with the requested row if it fits the gap, and otherwise a slice of it.
 async fn read_rows(copy: &LocalCopy, request: RowRequest) -> Result<PartImage> {
-    let RowRequest { seed_checksum, incarnation_id, table, row_id, gap } = request;
-    let fragment = copy.read_state().get_latest_fragment()?;
+    let RowRequest { seed_checksum, incarnation_id, table, row_id, gap, snapshot } = request;
+    let fragment = match snapshot {
+        Some(id) => find_fragment(copy, id)?,
+        None => copy.read_state().get_latest_fragment()?,
+    };
     if fragment.seed_checksum != seed_checksum {
         return Err(create_refusal("this copy was seeded with other rows"));
     }

@@ -17,6 +17,7 @@ use super::log_format::{
 };
 use super::log_writer::{append_stamp, renew_late_stamp};
 use super::segment_files::{get_segment_name, is_segment_name};
+use super::snapshots::files::read_version_files;
 use super::state::{CopyState, Role};
 
 /// Fills the empty `state` from the files of `home`. Blocking.
@@ -30,7 +31,11 @@ pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) ->
     let has_checkpoint = records.iter().any(|record| matches!(record, Record::Checkpoint(_)));
     // The seeder has synced its files, and no process has appended to the log.
     let is_seed = matches!(records[..], [Record::Version(_), Record::Checkpoint(_)]);
-    let segment_names = load_segments(state, disk, home, &list_segment_ids(&records))?;
+    let (version_files, mut segment_ids) =
+        (read_version_files(disk, home)?, list_segment_ids(&records));
+    segment_ids.extend(version_files.iter().flat_map(|file| list_segment_ids(file.get_records())));
+    let segment_names = load_segments(state, disk, home, &segment_ids)?;
+    version_files.into_iter().try_for_each(|file| file.restore_version(state))?;
     // The files may have been restored without a sync. A disk that cannot sync is still readable.
     if !is_seed && let Err(error) = segment_names.iter().try_for_each(|name| disk.sync_file(name)) {
         tracing::warn!(%error, "cannot sync a segment");

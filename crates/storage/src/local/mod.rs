@@ -12,6 +12,7 @@ pub(crate) mod log_writer;
 mod rewrites;
 pub(crate) mod scrubber;
 pub(crate) mod segment_files;
+pub(crate) mod snapshots;
 pub(crate) mod sources;
 pub(crate) mod state;
 pub(crate) mod summarizer;
@@ -38,6 +39,8 @@ pub(crate) struct LocalCopy {
     pub report_lock: tokio::sync::Mutex<()>,
     /// Held from the choice of the inputs of a merge until its output has replaced them.
     pub merge_lock: tokio::sync::Mutex<()>,
+    /// Orders the writes and the removals of the files of retained versions.
+    pub version_file_lock: tokio::sync::Mutex<()>,
     state: Monitor<CopyState>,
 }
 
@@ -51,6 +54,7 @@ impl LocalCopy {
             fences: Monitor::new(fences),
             report_lock: Default::default(),
             merge_lock: Default::default(),
+            version_file_lock: Default::default(),
             state: Monitor::new(state),
         }
     }

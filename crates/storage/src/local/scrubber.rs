@@ -1,5 +1,6 @@
 //! Finds segments that are damaged while the node runs, and has their rows fetched again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,11 @@ const DELAY_PER_SEGMENT: Duration = Duration::from_secs(1);
 pub(crate) async fn run_scrubber(copy: Arc<LocalCopy>) {
     loop {
         sleep(SCRUB_INTERVAL).await;
-        let ids: Vec<_> = copy.read_state().fragment.list_segment_ids().collect();
+        let ids: BTreeSet<_> = {
+            let state = copy.read_state();
+            let versions = state.retained_versions.values().map(|version| &version.fragment);
+            versions.chain([&state.fragment]).flat_map(|rows| rows.list_segment_ids()).collect()
+        };
         for id in ids {
             sleep(DELAY_PER_SEGMENT).await;
             let Some(segment) = copy.segments.hold_segment(id) else { continue };

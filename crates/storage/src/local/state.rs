@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::id_sets::LiveRows;
 use super::log_writer::LogState;
 use super::segment_files::SegmentFiles;
+use super::snapshots::RetainedVersions;
 use super::versions::Versions;
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
@@ -43,6 +44,7 @@ pub(crate) struct CopyState {
     history_bytes: usize,
     /// Empty on the home.
     pub versions: Versions,
+    pub retained_versions: RetainedVersions,
     /// When this process last received entries from another node.
     pub transfer_time: Option<Instant>,
     pub log: LogState,
@@ -79,6 +81,13 @@ pub(crate) struct Transfer {
 }
 
 impl Transfer {
+    /// Returns the manifest of `fragment`, which has no values.
+    pub fn from_live_rows(fragment: &Fragment) -> Self {
+        let manifest = FragmentImage::from_fragment(&fragment.strip_rows());
+        let lineage = Arc::new(fragment.describe_lineage());
+        Self { manifest: Some((manifest, lineage)), live_rows: Vec::new(), entries: Vec::new() }
+    }
+
     /// Returns the history that replaces the receiver's, if the transfer does not extend that.
     /// It has no row of a table that the sender has freed, because a recovery may have discarded the `DROP`.
     pub fn get_lineage(&self) -> Option<Lineage> {
@@ -113,6 +122,7 @@ impl CopyState {
             history: VecDeque::new(),
             history_bytes: 0,
             versions: Versions::default(),
+            retained_versions: RetainedVersions::new(),
             transfer_time: None,
             log: LogState::default(),
             segments,
@@ -280,9 +290,7 @@ impl CopyState {
 
     /// Returns a transfer that ends at the last confirmed entry and has no values.
     pub fn create_manifest(&self) -> Transfer {
-        let manifest = FragmentImage::from_fragment(&self.fragment.strip_rows());
-        let lineage = Arc::new(self.fragment.describe_lineage());
-        Transfer { manifest: Some((manifest, lineage)), live_rows: Vec::new(), entries: Vec::new() }
+        Transfer::from_live_rows(&self.fragment)
     }
 
     /// Applies all of `transfer` or nothing. It was created for this copy's position.

@@ -12,6 +12,7 @@ use cutwise_types::{NodeId, Position, Result, TableId};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::LocalCopy;
+use super::snapshots::has_tables;
 use super::state::CopyState;
 use crate::context::{CALL_TIMEOUT, create_refusal};
 use crate::fragment::Fragment;
@@ -88,11 +89,14 @@ pub(crate) async fn expire_versions(copy: Arc<LocalCopy>) {
     }
 }
 
-fn find_version(state: &CopyState, position: Position) -> Option<Fragment> {
+fn find_version(state: &CopyState, position: Position, tables: &[TableId]) -> Option<Fragment> {
     if state.fragment.position == position || is_fault_planted(PlantedFault::WrongVersion) {
         return Some(state.fragment.clone());
     }
-    state.versions.find_version(position, &|id| state.segments.find_segment(id))
+    state.versions.find_version(position, &|id| state.segments.find_segment(id)).or_else(|| {
+        let mut fragments = state.retained_versions.values().map(|version| &version.fragment);
+        fragments.find(|rows| rows.position == position && has_tables(rows, tables)).cloned()
+    })
 }
 
 impl Store {
@@ -109,7 +113,7 @@ impl Store {
         let (context, copy) = (self.get_context(), self.find_copy(home)?);
         let catch_up = copy.wait_until::<()>(|state| (state.fragment.position >= position).into());
         timeout(CALL_TIMEOUT, catch_up).await.ok();
-        let fragment = find_version(&copy.read_state(), position).ok_or_else(|| {
+        let fragment = find_version(&copy.read_state(), position, tables).ok_or_else(|| {
             let [node, home] = [context.node, home].map(|node| context.format_names([node]));
             create_refusal(format!("node {node} lacks the version {position:?} of {home}"))
         })?;

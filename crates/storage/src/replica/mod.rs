@@ -82,7 +82,16 @@ pub(crate) async fn request_transfer(
     position: Position,
     minimum: Position,
 ) -> Result<Transfer> {
-    let request = Request::Pull { position, minimum };
+    download_transfer(context, copy, source, Request::Pull { position, minimum }).await
+}
+
+/// Returns the unpacked transfer with which `source` replies to `request`.
+pub(crate) async fn download_transfer(
+    context: &Context,
+    copy: &LocalCopy,
+    source: NodeId,
+    request: Request,
+) -> Result<Transfer> {
     let timeout = context.get_download_timeout(source, EXPECTED_TRANSFER_BYTES);
     let transfer: Transfer =
         context.call_peer(source, copy.home, request, Class::Write, timeout).await?;

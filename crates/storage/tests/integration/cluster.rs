@@ -128,6 +128,7 @@ impl Cluster {
         Self {
             network: MemoryNetwork::new(),
             configuration: StoreConfiguration {
+                restore_points: Default::default(),
                 version: 1,
                 is_synchronized: true,
                 quorum_read: None,
