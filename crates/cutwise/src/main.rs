@@ -8,6 +8,7 @@ mod commands;
 mod configuration;
 mod connection_string;
 mod credentials;
+mod export_progress;
 mod file_arguments;
 mod files;
 mod logging;

@@ -7,6 +7,11 @@ use cutwise_formats::encode_file_field;
 use serde_json::{Number, Value};
 use tokio_postgres::types::Type;
 
+/// The widths of a table's columns are those of this many first rows.
+const MEASURED_ROW_COUNT: usize = 100_000;
+
+type TextRow = Vec<Option<String>>;
+
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum OutputFormat {
     Table,
@@ -23,67 +28,133 @@ pub struct TextRows {
     pub names: Vec<String>,
     /// Empty if unknown.
     pub types: Vec<Type>,
-    pub rows: Vec<Vec<Option<String>>>,
+    pub rows: Vec<TextRow>,
 }
 
 impl TextRows {
-    pub fn write_to(&self, output: &mut impl Write, format: OutputFormat) -> io::Result<()> {
-        let header: Vec<_> = self.names.iter().cloned().map(Some).collect();
+    pub fn write_to(self, output: &mut impl Write, format: OutputFormat) -> io::Result<()> {
+        let mut printer = RowPrinter::start(self.names, self.types, format, output)?;
+        self.rows.into_iter().try_for_each(|row| printer.print_row(row))?;
+        printer.finish()
+    }
+}
+
+/// Prints the rows of one result as they arrive.
+pub struct RowPrinter<W> {
+    output: W,
+    format: OutputFormat,
+    /// For JSON, the keys.
+    names: Vec<String>,
+    types: Vec<Type>,
+    row_count: usize,
+    /// The first rows of a table, until they have determined `widths`.
+    unprinted_rows: Vec<TextRow>,
+    widths: Option<Vec<usize>>,
+}
+
+impl<W: Write> RowPrinter<W> {
+    /// `types` is empty if they are unknown.
+    pub fn start(
+        mut names: Vec<String>,
+        types: Vec<Type>,
+        format: OutputFormat,
+        mut output: W,
+    ) -> io::Result<Self> {
         match format {
-            OutputFormat::Table => self.write_table(output, &header),
+            OutputFormat::Table => {}
             OutputFormat::Csv | OutputFormat::Spreadsheet => {
-                write_csv_row(output, &header, &[], format)?;
-                self.rows.iter().try_for_each(|row| write_csv_row(output, row, &self.types, format))
+                write_csv_row(&mut output, &create_header(&names), &[], format)?
             }
-            OutputFormat::Json => self.write_json(output),
+            OutputFormat::Json => {
+                names = list_json_keys(&names);
+                write!(output, "[")?
+            }
+        }
+        Ok(Self {
+            output,
+            format,
+            names,
+            types,
+            row_count: 0,
+            unprinted_rows: Vec::new(),
+            widths: None,
+        })
+    }
+
+    pub fn print_row(&mut self, row: TextRow) -> io::Result<()> {
+        self.row_count += 1;
+        match self.format {
+            OutputFormat::Table => {
+                self.unprinted_rows.push(row);
+                if self.row_count < MEASURED_ROW_COUNT { Ok(()) } else { self.print_table_rows() }
+            }
+            OutputFormat::Csv | OutputFormat::Spreadsheet => {
+                write_csv_row(&mut self.output, &row, &self.types, self.format)
+            }
+            OutputFormat::Json => self.print_json_object(&row),
         }
     }
 
-    fn write_table(&self, output: &mut impl Write, header: &Vec<Option<String>>) -> io::Result<()> {
-        let measure_column = |index: usize| {
-            let texts = self.rows.iter().chain([header]).flat_map(|row| &row[index]);
-            texts.map(|text| text.chars().count()).max().unwrap_or(0)
-        };
-        let widths: Vec<usize> = (0..header.len()).map(measure_column).collect();
-        let format_row = |row: &[Option<String>]| {
-            let texts = row.iter().map(|text| text.as_deref().unwrap_or_default());
-            let cells = texts
-                .zip(&widths)
-                .map(|(text, width)| text.to_owned() + &" ".repeat(width - text.chars().count()));
-            cells.collect::<Vec<_>>().join(" | ").trim_end().to_owned()
-        };
-        writeln!(output, "{}", format_row(header))?;
-        writeln!(
-            output,
-            "{}",
-            widths.iter().map(|&width| "-".repeat(width)).collect::<Vec<_>>().join("-+-")
-        )?;
-        for row in &self.rows {
-            writeln!(output, "{}", format_row(row))?;
+    pub fn finish(mut self) -> io::Result<()> {
+        match self.format {
+            OutputFormat::Table => {
+                self.print_table_rows()?;
+                let noun = if self.row_count == 1 { "row" } else { "rows" };
+                writeln!(self.output, "({} {noun})", self.row_count)?
+            }
+            OutputFormat::Csv | OutputFormat::Spreadsheet => {}
+            OutputFormat::Json => writeln!(self.output, "\n]")?,
         }
-        writeln!(
-            output,
-            "({} {})",
-            self.rows.len(),
-            if self.rows.len() == 1 { "row" } else { "rows" }
-        )
+        self.output.flush()
     }
 
-    fn write_json(&self, output: &mut impl Write) -> io::Result<()> {
-        let keys = list_json_keys(&self.names);
+    fn print_table_rows(&mut self) -> io::Result<()> {
+        let rows = std::mem::take(&mut self.unprinted_rows);
+        let widths = match &self.widths {
+            Some(widths) => widths,
+            None => {
+                let header = create_header(&self.names);
+                let measure_column = |index: usize| {
+                    let texts = rows.iter().chain([&header]).flat_map(|row| &row[index]);
+                    texts.map(|text| text.chars().count()).max().unwrap_or(0)
+                };
+                let widths = self.widths.insert((0..header.len()).map(measure_column).collect());
+                let rules = Vec::from_iter(widths.iter().map(|&width| "-".repeat(width)));
+                writeln!(
+                    self.output,
+                    "{}\n{}",
+                    format_table_row(&header, widths),
+                    rules.join("-+-")
+                )?;
+                widths
+            }
+        };
+        rows.iter().try_for_each(|row| writeln!(self.output, "{}", format_table_row(row, widths)))
+    }
+
+    fn print_json_object(&mut self, row: &TextRow) -> io::Result<()> {
         let format_member = |(index, text): (usize, &Option<String>)| {
             let value = text
                 .as_deref()
                 .map_or(Value::Null, |text| convert_to_json(text, self.types.get(index)));
-            format!("{}: {value}", Value::from(keys[index].as_str()))
+            format!("{}: {value}", Value::from(self.names[index].as_str()))
         };
-        write!(output, "[")?;
-        for (index, row) in self.rows.iter().enumerate() {
-            let members: Vec<_> = row.iter().enumerate().map(format_member).collect();
-            write!(output, "{}\n  {{{}}}", if index == 0 { "" } else { "," }, members.join(", "))?;
-        }
-        writeln!(output, "\n]")
+        let members: Vec<_> = row.iter().enumerate().map(format_member).collect();
+        let separator = if self.row_count == 1 { "" } else { "," };
+        write!(self.output, "{separator}\n  {{{}}}", members.join(", "))
     }
+}
+
+fn create_header(names: &[String]) -> TextRow {
+    names.iter().cloned().map(Some).collect()
+}
+
+fn format_table_row(row: &TextRow, widths: &[usize]) -> String {
+    let texts = row.iter().map(|text| text.as_deref().unwrap_or_default());
+    let cells = texts.zip(widths).map(|(text, width)| {
+        text.to_owned() + &" ".repeat(width.saturating_sub(text.chars().count()))
+    });
+    cells.collect::<Vec<_>>().join(" | ").trim_end().to_owned()
 }
 
 /// Numbers the repetitions of a name, because most parsers keep only one member of each name.

@@ -5,8 +5,8 @@ use cutwise_types::{NodeId, Result};
 /// Each fixed query runs with the cheapest plan and with two random ones.
 pub const PLANNER_SETTINGS: [&str; 3] = [
     "SET cutwise.perturbation_seed = 1; SET cutwise.force_streaming = on; SET cutwise.content_cache = 'all'",
-    "SET cutwise.perturbation_seed = 2; SET cutwise.force_replanning = on; RESET cutwise.force_streaming",
-    "RESET cutwise.perturbation_seed; RESET cutwise.force_replanning",
+    "SET cutwise.perturbation_seed = 2; SET cutwise.force_replanning = on; SET cutwise.force_export = on; RESET cutwise.force_streaming",
+    "RESET cutwise.perturbation_seed; RESET cutwise.force_replanning; RESET cutwise.force_export",
 ];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

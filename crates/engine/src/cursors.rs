@@ -1,6 +1,7 @@
 //! Cursors. `DECLARE` runs the query and keeps its rows, so a cursor holds nothing on other nodes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cutwise_sql::{FetchDirection, OutputColumn, Query};
 use cutwise_types::{Error, Result, SqlState};
@@ -22,8 +23,8 @@ pub struct Cursor {
 
 impl Cursor {
     /// Returns the indexes of the rows that `direction` selects.
-    fn move_position(&mut self, direction: FetchDirection) -> Vec<u32> {
-        let (start, end) = (self.position, self.rows.batch.row_count as i64 + 1);
+    fn move_position(&mut self, direction: FetchDirection) -> Range<usize> {
+        let (start, end) = (self.position, self.rows.count_rows() as i64 + 1);
         let target = match direction {
             FetchDirection::Forward(count) | FetchDirection::Relative(count) => {
                 start.saturating_add(count)
@@ -32,16 +33,13 @@ impl Cursor {
             FetchDirection::Absolute(number) => end + number,
         };
         self.position = target.clamp(0, end);
-        let numbers: Vec<i64> = match direction {
-            FetchDirection::Forward(1..) => (start + 1..=self.position).collect(),
-            FetchDirection::Forward(..=-1) => (self.position..start).rev().collect(),
-            _ => vec![self.position],
+        let (first, last) = match direction {
+            FetchDirection::Forward(1..) => (start + 1, self.position),
+            FetchDirection::Forward(..=-1) => (self.position, start - 1),
+            _ => (self.position, self.position),
         };
-        numbers
-            .iter()
-            .filter(|number| (1..end).contains(number))
-            .map(|number| (number - 1) as u32)
-            .collect()
+        let range_end = last.clamp(0, end - 1) as usize;
+        range_end.min(first.max(1) as usize - 1)..range_end
     }
 }
 
@@ -62,13 +60,13 @@ impl Session {
             let message = format!("a connection may have at most {MAX_CURSOR_COUNT} cursors");
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
-        let rows = self.run_query(query).await?;
+        let rows = self.run_client_query(query).await?;
         let savepoint_id = Some(self.latest_savepoint_id);
         self.cursors.insert(name, Cursor { rows, position: 0, is_holdable, savepoint_id });
         Ok(StatementResult::from_tag("DECLARE CURSOR"))
     }
 
-    pub(crate) fn fetch_rows(
+    pub(crate) async fn fetch_rows(
         &mut self,
         name: &str,
         direction: FetchDirection,
@@ -79,8 +77,18 @@ impl Session {
         if !returns_rows {
             return Ok(StatementResult::from_tag(format!("MOVE {}", indexes.len())));
         }
-        let (columns, batch) = (cursor.rows.columns.clone(), cursor.rows.batch.take(&indexes));
-        let mut rows = self.hold_rows(columns, batch)?;
+        let (mut rows, is_reversed) =
+            (cursor.rows.clone(), matches!(direction, FetchDirection::Forward(..=-1)));
+        if let Some(view) = &mut rows.spool {
+            *view = view.select_rows(indexes.clone(), is_reversed);
+            self.check_spooled_times(&rows).await?;
+        } else {
+            let mut indexes = Vec::from_iter(indexes.clone().map(|index| index as u32));
+            if is_reversed {
+                indexes.reverse();
+            }
+            rows = self.hold_rows(rows.columns, rows.batch.take(&indexes))?;
+        }
         rows.cursor_name = Some(name.to_owned());
         Ok(StatementResult { tag: format!("FETCH {}", indexes.len()), rows: Some(rows) })
     }

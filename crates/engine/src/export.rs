@@ -1,5 +1,5 @@
-//! The rows of `COPY TO`. An export of this node's own fragment is read in slices, so it may be
-//! larger than memory.
+//! The rows of `COPY TO`. Those of this node's own fragment are read in slices, and need no
+//! temporary file.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,9 +41,9 @@ impl Session {
         let batches = match self.find_streamable_table(&query.plan) {
             Some(table) => self.stream_fragment(query.plan, table).await?,
             None => {
-                // The closure keeps the result's memory reserved until the stream is dropped.
-                let rows = Arc::new(self.run_query(query).await?);
-                stream::repeat_with(move || Ok(rows.batch.clone())).take(1).boxed()
+                let rows = self.run_client_query(query).await?;
+                self.check_spooled_times(&rows).await?;
+                rows.stream_batches().boxed()
             }
         };
         let (checked_columns, zone) = (columns.clone(), self.get_time_zone());

@@ -49,6 +49,8 @@ mod schema_commit;
 mod session;
 mod settings;
 mod snapshots;
+mod spill_space;
+mod spool;
 mod system_tables;
 mod table_locks;
 mod temporary_tables;

@@ -36,6 +36,7 @@ use crate::repeated_inserts::{RecentWriters, record_recent_writers};
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::{SteadyTime, expire_rows_periodically};
 use crate::routing::serve_routed_writes;
+use crate::spill_space::ReclaimableStorage;
 use crate::table_locks::TableLocks;
 use crate::unavailable_homes::UnavailableHomes;
 
@@ -158,7 +159,9 @@ impl Node {
         let cache_bytes = config.memory_limit_bytes / 4;
         let mut resources =
             NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
-        resources.spill_storage = Arc::new(SpillDirectory(config.spill_directory.clone()));
+        let spill_storage = ReclaimableStorage::new(SpillDirectory(config.spill_directory.clone()));
+        resources.spill_storage = spill_storage.clone();
+        cutwise_runtime::spawn_task(&shutdown, spill_storage.reclaim_periodically());
         #[cfg(feature = "testing")]
         if config.forces_spilling {
             resources.limits = resources.limits.force_spilling(3);

@@ -8,8 +8,8 @@ use std::time::Duration;
 use cutwise_algebra::Plan;
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_query::{
-    CacheMode, QueryOptions, QueryRequest, RowSummary, SharingScope, SnapshotOverlay,
-    are_definitions_current, is_binding_valid,
+    CacheMode, ExportOptions, QueryOptions, QueryRequest, RowSummary, SharingScope,
+    SnapshotOverlay, SpooledRows, are_definitions_current, is_binding_valid,
 };
 use cutwise_runtime::{Reservation, run_compute};
 use cutwise_segment::TableSnapshot;
@@ -36,15 +36,18 @@ const UNLIMITED_TIME: Duration = Duration::from_secs(365 * 86_400);
 
 impl Session {
     pub(crate) async fn run_query(&mut self, query: Query) -> Result<ResultSet> {
-        // Even a query of this node's fragment goes through the executor, which reads a replica
-        // while the fragment is catching up.
-        let batch =
-            if reads_committed_table(&query.plan) && self.transaction.writes.catalog.is_none() {
-                self.evaluate_in_mesh(query.plan, self.transaction.has_run_ddl).await?
-            } else {
-                self.evaluate_plan(query.plan).await?
-            };
+        let batch = if self.is_mesh_query(&query.plan) {
+            self.evaluate_in_mesh(query.plan, self.transaction.has_run_ddl).await?
+        } else {
+            self.evaluate_plan(query.plan).await?
+        };
         self.hold_rows(query.columns, batch)
+    }
+
+    /// Even a query of this node's fragment goes through the executor, which reads a replica while
+    /// the fragment is catching up.
+    pub(crate) fn is_mesh_query(&self, plan: &Plan) -> bool {
+        reads_committed_table(plan) && self.transaction.writes.catalog.is_none()
     }
 
     pub(crate) async fn explain_query(
@@ -53,7 +56,8 @@ impl Session {
         is_analyze: bool,
     ) -> Result<StatementResult> {
         self.authorize_estimates(&query.plan)?;
-        let request = self.build_request(query.plan).await?;
+        let mut request = self.build_request(query.plan).await?;
+        request.options.export = Some(self.build_export_options());
         let lines = self.node.executor.explain_query(request, is_analyze).await?;
         let rows = ResultSet::from_text_rows(["QUERY PLAN"], lines.into_iter().map(|line| [line]));
         Ok(StatementResult { tag: "EXPLAIN".into(), rows: Some(rows) })
@@ -105,9 +109,19 @@ impl Session {
         plan: Plan,
         records_reads: bool,
     ) -> Result<Batch> {
+        Ok(self.run_in_mesh(plan, records_reads, None).await?.0)
+    }
+
+    /// With `export`, spooled rows may replace those of the batch.
+    pub(crate) async fn run_in_mesh(
+        &mut self,
+        plan: Plan,
+        records_reads: bool,
+        export: Option<ExportOptions>,
+    ) -> Result<(Batch, Option<SpooledRows>)> {
         if let Some(home) = self.find_query_home(&plan) {
             let plan = self.inline_provisional_tables(plan).await?;
-            return Box::pin(self.forward_query(home, plan)).await;
+            return Ok((Box::pin(self.forward_query(home, plan)).await?, None));
         }
         let scans =
             Vec::from_iter(plan.list_scans().iter().map(|scan| (scan.table, scan.homes.clone())));
@@ -118,8 +132,8 @@ impl Session {
         self.add_loss_warning(&homes, &incomplete_homes);
         let sharing_scope = self.find_sharing_scope(&tables).filter(|_| !records_reads);
         let mut request = QueryRequest { sharing_scope, ..self.build_request(plan).await? };
-        request.options.summarizes_rows = records_reads;
         request.options.narrows_fences = true;
+        (request.options.summarizes_rows, request.options.export) = (records_reads, export);
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
         let (bound, view_names) = (request.catalog.clone(), request.view_names.clone());
         let query = self.node.executor.run_query(request);
@@ -142,7 +156,7 @@ impl Session {
                 self.record_read(table, home, output.row_summaries.get(&(table, home)).copied());
             }
         }
-        Ok(output.batch)
+        Ok((output.batch, output.spooled_rows))
     }
 
     /// Evaluates all of `plans` on one snapshot.
@@ -319,6 +333,7 @@ impl Session {
             summarizes_rows: false,
             narrows_fences: false,
             snapshot,
+            export: None,
         };
         let mut origin = self.describe_statement();
         origin.is_plan_visible = self.authorize_estimates(&plan).is_ok();

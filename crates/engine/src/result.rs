@@ -25,7 +25,10 @@ pub struct StatementResult {
 #[derive(Clone, Debug)]
 pub struct ResultSet {
     pub columns: Vec<OutputColumn>,
+    /// Is empty if the rows are spooled, which those of [`Session::run_sql`](crate::Session::run_sql)
+    /// never are. [`Self::read_rows`] returns either kind.
     pub batch: Batch,
+    pub(crate) spool: Option<crate::spool::SpoolView>,
     /// That of the session when the statement ran, which a commit may have reset since.
     pub time_zone: TimeZone,
     /// Whether a change was committed with the statement, which therefore must not fail any more.
@@ -51,7 +54,7 @@ impl StatementResult {
     }
 
     pub(crate) fn from_selected_rows(rows: ResultSet) -> Self {
-        Self { tag: format!("SELECT {}", rows.batch.row_count), rows: Some(rows) }
+        Self { tag: format!("SELECT {}", rows.count_rows()), rows: Some(rows) }
     }
 
     /// Whether the statement closed every cursor, which includes the portals of the client protocol.
@@ -77,6 +80,7 @@ impl ResultSet {
         Self {
             columns,
             batch,
+            spool: None,
             time_zone: TimeZone::UTC,
             has_committed_changes: false,
             cursor_name: None,
@@ -94,6 +98,7 @@ impl ResultSet {
                 .map(|name| OutputColumn { name: name.into(), data_type: DataType::Text })
                 .into(),
             batch: Batch::from_rows(N, &rows),
+            spool: None,
             time_zone: TimeZone::UTC,
             has_committed_changes: false,
             cursor_name: None,
@@ -102,7 +107,8 @@ impl ResultSet {
     }
 
     pub fn discard_rows(&mut self) {
-        (self.batch, self._reservation) = (Batch::empty(self.columns.len()), None);
+        (self.batch, self.spool, self._reservation) =
+            (Batch::empty(self.columns.len()), None, None);
     }
 
     /// Returns each value in PostgreSQL's text format.

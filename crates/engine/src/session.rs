@@ -154,6 +154,9 @@ impl Session {
             let outcome = self.execute_command(command, &[], index + 1 == commands.len()).await?;
             last_result = outcome.into_result().inspect_err(|_| self.fail_transaction())?;
         }
+        if let Some(rows) = &mut last_result.rows {
+            rows.load_spooled_rows().await?;
+        }
         Ok(last_result)
     }
 
@@ -432,7 +435,9 @@ impl Session {
         self.transaction.has_snapshot |= statement.takes_snapshot();
         Ok(Outcome::Complete(match statement {
             Statement::Query(query) => {
-                StatementResult::from_selected_rows(self.run_query(query).await?)
+                let rows = self.run_client_query(query).await?;
+                self.check_spooled_times(&rows).await?;
+                StatementResult::from_selected_rows(rows)
             }
             Statement::SignalSessions { query, signals } => {
                 StatementResult::from_selected_rows(self.signal_sessions(query, signals).await?)
@@ -510,7 +515,7 @@ impl Session {
                 self.declare_cursor(name, query, is_holdable).await?
             }
             Statement::Fetch { name, direction, columns } => {
-                self.fetch_rows(&name, direction, columns.is_some())?
+                self.fetch_rows(&name, direction, columns.is_some()).await?
             }
             Statement::CloseCursor(name) => self.close_cursors(name.as_deref())?,
             Statement::CreatePublicSchema => {

@@ -23,6 +23,7 @@ pub const PLAN_CACHE: &str = "cutwise.plan_cache";
 pub const PRIORITY: &str = "cutwise.priority";
 pub const FORCE_REPLANNING: &str = "cutwise.force_replanning";
 pub const FORCE_RESUMPTION: &str = "cutwise.force_resumption";
+pub const FORCE_EXPORT: &str = "cutwise.force_export";
 pub const FORCE_STREAMING: &str = "cutwise.force_streaming";
 const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
 pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
@@ -102,6 +103,8 @@ const DEFINITIONS: &[Definition] = &[
     define(FORCE_REPLANNING, "off", Domain::Boolean, "Changes each query's plan between stages, for tests."),
     #[cfg(feature = "testing")]
     define(FORCE_RESUMPTION, "off", Domain::Boolean, "Discards a query's first answer, and resumes its snapshot on random replicas, for tests."),
+    #[cfg(feature = "testing")]
+    define(FORCE_EXPORT, "off", Domain::Boolean, "Runs each query of a client as an export, for tests."),
     define(FORCE_STREAMING, "off", Domain::Boolean, "Treats each stage's output as too large to hold, for tests."),
     define(STATEMENT_TIMEOUT, "0", Domain::Duration, "The longest time of a statement; 0 is no limit."),
     define(DEFAULT_READ_ONLY, "off", Domain::Boolean, "Whether new transactions are read-only."),
@@ -244,6 +247,10 @@ impl Settings {
             None if definition.name == READ_ONLY => self.get_value(DEFAULT_READ_ONLY),
             None => Ok(definition.default),
         }
+    }
+
+    pub fn is_overridden(&self, name: &str) -> bool {
+        self.overrides.contains_key(name)
     }
 
     pub fn set_value(&mut self, name: &str, value: &str) -> Result<()> {

@@ -10,6 +10,7 @@ use cutwise_runtime::decode_message;
 use futures::future::BoxFuture;
 
 use crate::exchange::SizeLog;
+use crate::export::ExportStores;
 use crate::program::{QueryProgram, SizingProgram};
 use crate::stage::Backlog;
 
@@ -18,6 +19,7 @@ pub struct RankExecutor {
     pub metadata: Arc<Metadata>,
     pub inference_cache: Arc<InferenceCache>,
     pub size_log: SizeLog,
+    pub export_stores: ExportStores,
     pub(crate) backlog: Backlog,
 }
 
@@ -27,6 +29,7 @@ impl RankExecutor {
             metadata: Metadata::start(node.clone()),
             inference_cache,
             size_log: SizeLog::default(),
+            export_stores: ExportStores::default(),
             backlog: Backlog::default(),
         });
         node.start_services(Arc::<Self>::downgrade(&executor));

@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use crate::exchange::{RankSizes, SizeReports, StartedLookup};
 use crate::executor::RankExecutor;
+use crate::export::EXPORT_MEMORY_BYTES;
 use crate::program::{QueryProgram, compute_shape};
 use crate::stage::{
     BacklogEntry, CacheMode, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, PipelineTask,
@@ -147,7 +148,7 @@ impl<'a> Interpreter<'a> {
                         self.run_stage(stage, inputs, lookup, is_last, &channel).await?;
                     output.logical_time = channel.get_logical_time();
                     senders.into_iter().for_each(|sender| drop(sender.send(output.clone())));
-                    JobResult::Ok(is_last.then_some(output.rows))
+                    JobResult::Ok(is_last.then(|| output.into_answer()))
                 }
                 .boxed(),
             );
@@ -168,6 +169,9 @@ impl<'a> Interpreter<'a> {
         let hold_rows = |rows: Batch| self.hold_rows(stage.root, rows);
         // Each arm is boxed, so that a stage allocates only for its own operator.
         let run = match (stage.root, &stage.step, started_lookup) {
+            (Plan::Exchange(exchange), ..) if self.is_pulled(exchange) => {
+                self.pull_rows(stage, exchange, inputs, channel).boxed()
+            }
             (Plan::Exchange(exchange), ..) => {
                 self.run_exchange(stage, exchange, inputs, channel).boxed()
             }
@@ -184,7 +188,8 @@ impl<'a> Interpreter<'a> {
             }
             .boxed(),
             _ => {
-                let overflow = if is_last { Overflow::Hold } else { Overflow::Defer };
+                let overflow =
+                    if is_last { self.choose_last_overflow(stage.id) } else { Overflow::Defer };
                 return self.run_pipeline(stage, inputs, overflow).await;
             }
         };
@@ -193,7 +198,17 @@ impl<'a> Interpreter<'a> {
             if !stage.is_active {
                 return Ok(Relation::empty(output.rows.fields).into());
             }
-            if is_last { self.hold_output(stage.id, output).await } else { Ok(output) }
+            match is_last {
+                true => {
+                    self.compute_deferred_rows(
+                        stage.id,
+                        output,
+                        self.choose_last_overflow(stage.id),
+                    )
+                    .await
+                }
+                false => Ok(output),
+            }
         };
         let output = self.profiler.profile_stage(stage.id, finish_output).await?;
         if stage.step.is_none() {
@@ -205,12 +220,21 @@ impl<'a> Interpreter<'a> {
 
     /// Computes the deferred rows of `output`, which is that of the stage `id`.
     pub async fn hold_output(&self, id: StageId, output: StageOutput) -> JobResult<StageOutput> {
+        self.compute_deferred_rows(id, output, Overflow::Hold).await
+    }
+
+    async fn compute_deferred_rows(
+        &self,
+        id: StageId,
+        output: StageOutput,
+        overflow: Overflow,
+    ) -> JobResult<StageOutput> {
         if output.deferred.is_none() {
             return Ok(output);
         }
         let plan = Plan::Reference { id: id.to_output_id(), fields: output.rows.fields.clone() };
         let pipeline = Pipeline::bind_inputs(plan, &[(id, output)].into());
-        Ok(self.compute_pipeline(id, pipeline, Overflow::Hold).await?)
+        Ok(self.compute_pipeline(id, pipeline, overflow).await?)
     }
 
     /// Charges `rows`, the output of `plan`, to the rank's memory.
@@ -241,9 +265,11 @@ impl<'a> Interpreter<'a> {
     }
 
     pub fn get_max_held_bytes(&self) -> usize {
-        match self.program.forces_streaming {
-            true => 0,
-            false => self.rank.local.resources.memory.get_limit_bytes() / HELD_MEMORY_DIVISOR,
+        let memory_bytes = self.rank.local.resources.memory.get_limit_bytes();
+        match (self.program.forces_streaming, self.program.result_storage.is_export()) {
+            (true, _) => 0,
+            (false, true) => memory_bytes.min(EXPORT_MEMORY_BYTES) / HELD_MEMORY_DIVISOR,
+            (false, false) => memory_bytes / HELD_MEMORY_DIVISOR,
         }
     }
 
@@ -325,11 +351,11 @@ impl<'a> Interpreter<'a> {
     }
 
     fn create_context(&self) -> LocalContext {
-        LocalContext {
+        self.program.result_storage.limit_context(LocalContext {
             profiler: get_operator_profiler(),
             max_join_time: self.program.max_join_time,
             ..self.rank.local.clone()
-        }
+        })
     }
 
     /// Runs work for other ranks that this rank's own rows do not wait for.

@@ -52,6 +52,19 @@ impl OperatorLimits {
         }
     }
 
+    /// Returns limits under which the operators of one query hold about `memory_bytes` at most. They
+    /// use one thread, so that equal inputs give the same order of rows.
+    pub fn restrict_to(self, memory_bytes: usize) -> Self {
+        let other = Self::from_memory_limit(memory_bytes);
+        Self {
+            table_bytes: self.table_bytes.min(other.table_bytes),
+            batch_bytes: self.batch_bytes.min(2 * other.batch_bytes),
+            resident_bytes: self.resident_bytes.min(other.resident_bytes / 4),
+            thread_count: Some(1),
+            ..self
+        }
+    }
+
     /// Returns the limits for each of `thread_count` threads that share these.
     pub(crate) fn divide_among(self, thread_count: usize) -> Self {
         Self { table_bytes: self.table_bytes / thread_count, thread_count: Some(1), ..self }

@@ -13,7 +13,7 @@ use cutwise_types::{Batch, Column, Result, find_set_indexes};
 use crate::{LocalContext, MemoryBudget, Reservation};
 
 /// Rows outside the memory. Every read yields them in the same order.
-pub trait RowSource: std::fmt::Debug + Send + Sync {
+pub trait RowSource: std::any::Any + std::fmt::Debug + Send + Sync {
     fn count_rows(&self) -> usize;
 
     /// Pushes nonempty batches into `sink` until that returns `Break`.

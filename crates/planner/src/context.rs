@@ -203,6 +203,8 @@ pub struct Prediction {
     /// Network time, in rounds.
     pub rounds: f64,
     pub busiest_link_bytes: f64,
+    /// The rows of the result.
+    pub row_count: f64,
     /// The objective that the search minimized, in seconds.
     pub search_cost: f64,
     /// The largest width of a join block's decomposition.

@@ -99,6 +99,7 @@ fn plan_with_options(
             .iter()
             .map(|exchange| exchange.busiest_link_bytes)
             .fold(0.0, f64::max),
+        row_count: root.profile.row_count,
         search_cost: root.cost.get_score(),
         width: decompositions
             .iter()

@@ -45,7 +45,7 @@ pub(crate) fn add_measurements(lines: &mut Vec<String>, output: &QueryOutput, tr
         lines.push("  The last attempt ran its plan twice, for new join values".to_owned());
     }
     lines.extend([
-        format!("Rows: {}", output.batch.row_count),
+        format!("Rows: {}", output.count_rows()),
         format!("Time until every node finished: {}", format_time(trace.duration)),
     ]);
 }

@@ -72,6 +72,7 @@ pub(crate) struct QueryRun<'a> {
     /// That of the latest job.
     latest_attempt: Option<PlannedAttempt>,
     pub(crate) attempt_count: u32,
+    pub(crate) export: crate::exports::ExportState,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -148,12 +149,13 @@ impl<'a> QueryRun<'a> {
             priority,
             latest_attempt: None,
             attempt_count: 0,
+            export: Default::default(),
         }
     }
 
-    pub async fn explain(self, mode: Mode) -> Result<Vec<String>> {
-        let steps = self.steps.clone();
-        let output = self.run(mode).await?;
+    pub async fn explain(self, executor: &ExecutorState, mode: Mode) -> Result<Vec<String>> {
+        let (steps, export_progress) = (self.steps.clone(), &self.request.origin.export_progress);
+        let output = self.run(executor, mode).await?;
         let mut lines = output
             .planned
             .explanation
@@ -163,15 +165,18 @@ impl<'a> QueryRun<'a> {
         lines.extend(
             output.planned.refusal.iter().map(|error| format!("Refused: {}", error.message)),
         );
+        if export_progress.borrow().is_some() {
+            lines.push("Export: the coordinator pulls the rows into a temporary file".to_owned());
+        }
         if let Some(trace) = steps.get_trace().filter(|_| mode == Mode::ExplainAnalyze) {
             add_measurements(&mut lines, &output, &trace);
         }
         Ok(lines)
     }
 
-    pub async fn run(mut self, mode: Mode) -> Result<QueryOutput> {
+    pub async fn run(mut self, executor: &ExecutorState, mode: Mode) -> Result<QueryOutput> {
         let record = self.query_log.open_record(&self.request.origin, self.steps.clone());
-        let result = self.run_attempts(mode).await;
+        let result = self.run_with_export(executor, mode).await;
         record.finish(&result, self.attempt_count);
         result
     }
@@ -215,6 +220,9 @@ impl<'a> QueryRun<'a> {
     }
 
     pub(crate) fn get_time_limit(&self) -> Duration {
+        if self.is_unlimited_export() {
+            return Duration::from_secs(u32::MAX.into());
+        }
         self.request
             .options
             .max_query_time
@@ -256,6 +264,7 @@ impl<'a> QueryRun<'a> {
             Some(attempt) => PlannedAttempt { hosts, ..attempt },
             None => self.plan_attempt(catalog, hosts, mode, stale_index).await?,
         };
+        self.check_export(&attempt.planned, mode)?;
         let is_skipped = match mode {
             Mode::Setup { max_seconds: f64::INFINITY, .. } => false,
             Mode::Setup { max_seconds, .. } => {
@@ -268,6 +277,7 @@ impl<'a> QueryRun<'a> {
             let measurements = Measurements::default();
             return Ok(QueryOutput {
                 batch: Default::default(),
+                spooled_rows: None,
                 notices: Vec::new(),
                 incomplete_homes: Vec::new(),
                 row_summaries: Default::default(),
@@ -363,6 +373,7 @@ impl<'a> QueryRun<'a> {
                 attempt_count: self.attempt_count,
                 total_bytes,
             },
+            spooled_rows: crate::SpooledRows::from_answer(&output.rows),
             batch: output.rows.batch,
             incomplete_homes: output.incomplete_homes,
             row_summaries: output.row_summaries,
@@ -444,6 +455,7 @@ impl<'a> QueryRun<'a> {
             is_first_attempt: self.attempt_count == 1,
             forces_streaming: options.forces_streaming,
             is_profiled: mode == Mode::ExplainAnalyze,
+            result_storage: self.choose_result_storage(),
         };
         Ok(Job {
             catalog: &attempt.catalog,

@@ -77,7 +77,9 @@ impl Executor {
     ) -> BoxFuture<'_, Result<Vec<String>>> {
         request.options.caches_plans = false;
         let mode = if is_analyzed { Mode::ExplainAnalyze } else { Mode::Explain };
-        Box::pin(async move { QueryRun::new(&self.state, &request, mode).explain(mode).await })
+        Box::pin(async move {
+            QueryRun::new(&self.state, &request, mode).explain(&self.state, mode).await
+        })
     }
 
     /// Takes a snapshot for later queries, with the priority of one that is submitted at `submission_time`.

@@ -4,6 +4,7 @@ mod admission;
 mod analysis;
 mod attempts;
 mod executor;
+mod exports;
 mod feedback;
 mod log;
 mod messages;
@@ -25,7 +26,7 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
-pub use cutwise_execution::CacheMode;
+pub use cutwise_execution::{CacheMode, ExportProgress, SpooledRows};
 pub use cutwise_job::{
     JobNodeConfig as ExecutorConfig, RowSummaries, RowSummary, SnapshotLease, SnapshotOverlay,
     SnapshotRequest, are_definitions_current, is_binding_valid,
@@ -36,6 +37,7 @@ use cutwise_types::Batch;
 pub use self::admission::{Admission, AdmissionLimits, QueryPermit};
 use self::attempts::{Mode, QueryRun};
 pub use self::executor::Executor;
+pub use self::exports::ExportOptions;
 pub use self::log::{QueryMetrics, QueryOrigin, QueryRecord};
 pub use self::messages::format_node_names;
 pub use self::sharing::SharingScope;
@@ -85,6 +87,8 @@ pub struct QueryOptions {
     pub narrows_fences: bool,
     /// The retained snapshot to read instead of the current rows.
     pub snapshot: Option<cutwise_types::SnapshotId>,
+    /// `None` if the rows must be in [`QueryOutput::batch`].
+    pub export: Option<ExportOptions>,
 }
 
 impl Default for QueryOptions {
@@ -101,6 +105,7 @@ impl Default for QueryOptions {
             summarizes_rows: false,
             narrows_fences: false,
             snapshot: None,
+            export: None,
         }
     }
 }
@@ -109,6 +114,8 @@ impl Default for QueryOptions {
 pub struct QueryOutput {
     /// Has the columns of the request's plan.
     pub batch: Batch,
+    /// Replaces the rows of `batch`.
+    pub spooled_rows: Option<SpooledRows>,
     /// One for each fragment that was read from a replica.
     pub notices: Vec<String>,
     /// The homes that had a possible loss of writes when they were pinned.

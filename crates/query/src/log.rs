@@ -37,6 +37,8 @@ pub struct QueryOrigin {
     pub start_time: Instant,
     /// `start_time` on the wall clock, in microseconds.
     pub start_timestamp: i64,
+    /// Has a value once the statement runs as an export.
+    pub export_progress: tokio::sync::watch::Sender<Option<crate::ExportProgress>>,
 }
 
 impl QueryOrigin {
@@ -169,8 +171,7 @@ impl OpenRecord<'_> {
         let duration = traced_duration.unwrap_or_else(|| record.origin.start_time.elapsed());
         record.duration = Some(duration);
         self.log.metrics.durations.observe(duration.as_secs_f64());
-        record.outcome =
-            Some(result.as_ref().map(|output| output.batch.row_count).map_err(Error::clone));
+        record.outcome = Some(result.as_ref().map(QueryOutput::count_rows).map_err(Error::clone));
         record.measurements.attempt_count = attempt_count;
         if let Ok(output) = result {
             record.planned =

@@ -32,6 +32,7 @@ impl QueryRequest {
             catalog,
             view_names: Vec::new(),
             origin: QueryOrigin {
+                export_progress: Default::default(),
                 process_id: 0,
                 statement_number: 0,
                 sql: Arc::default(),

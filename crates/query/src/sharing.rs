@@ -164,6 +164,7 @@ fn are_identical(left: &QueryRequest, right: &QueryRequest) -> bool {
     left.sharing_scope == right.sharing_scope
         && left.origin.role_name == right.origin.role_name
         && Arc::ptr_eq(&left.catalog, &right.catalog)
+        && left.options.export.is_some() == right.options.export.is_some()
         && left.view_names == right.view_names
         && left.plan == right.plan
 }
@@ -284,8 +285,11 @@ async fn run_request(
 ) -> (Result<QueryOutput>, u32) {
     let mut run = QueryRun::new(&executor, &request, Mode::Run);
     (run.steps, run.join_deadline) = (steps, join_deadline);
-    let result = run.run_attempts(Mode::Run).await;
-    if let Ok(output) = &result {
+    let result = run.run_with_export(&executor, Mode::Run).await;
+    // A setup would transfer the whole result again.
+    if let Ok(output) = &result
+        && !run.is_export()
+    {
         start_background_setup(&executor, &request, &output.planned);
     }
     (result, run.attempt_count)
@@ -302,8 +306,19 @@ impl JoinedRun {
                 unavailable_homes.changed().await.expect("the first request has the sender");
             }
         };
+        let mut export_progress = self.first_request.origin.export_progress.subscribe();
+        let forward_export_progress = async {
+            loop {
+                self.request
+                    .origin
+                    .export_progress
+                    .send_replace(*export_progress.borrow_and_update());
+                export_progress.changed().await.expect("the first request has the sender");
+            }
+        };
         let outcome = tokio::select! {
             biased;
+            never = forward_export_progress => never,
             outcome = self.future => outcome,
             never = forward_unavailable_homes => never,
         };

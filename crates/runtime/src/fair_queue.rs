@@ -38,6 +38,10 @@ impl Share {
         Self((priority as u8) << ROLE_BITS | (1 + role_index % ((1 << ROLE_BITS) - 1)) as u8)
     }
 
+    pub fn with_priority(self, priority: SharePriority) -> Self {
+        Self((priority as u8) << ROLE_BITS | self.0 & ((1 << ROLE_BITS) - 1))
+    }
+
     pub fn get_weight(self) -> u64 {
         match self.0 >> ROLE_BITS {
             bits if bits == SharePriority::High as u8 => Self::MAX_WEIGHT,

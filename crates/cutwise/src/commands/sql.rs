@@ -1,6 +1,6 @@
 //! `cutwise sql`: runs statements and prints their results.
 
-use std::io::{BufWriter, Write};
+use std::io::{BufWriter, IsTerminal, Write};
 use std::path::PathBuf;
 use std::pin::pin;
 
@@ -11,8 +11,9 @@ use tokio_postgres::types::Type;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::client::{ConnectionArguments, classify_commit_error};
+use crate::export_progress::print_progress;
 use crate::files::read_text_file;
-use crate::output::{OutputFormat, TextRows};
+use crate::output::{OutputFormat, RowPrinter};
 use crate::process::run_async;
 
 #[derive(clap::Args)]
@@ -22,6 +23,9 @@ pub struct Arguments {
     /// The format of rows.
     #[arg(long, value_enum, default_value_t = OutputFormat::Table)]
     format: OutputFormat,
+    /// Print the progress of an export to standard error [default: if that is a terminal].
+    #[arg(long)]
+    progress: bool,
     /// Read the statements from a file.
     #[arg(long, short, conflicts_with = "statements")]
     file: Option<PathBuf>,
@@ -48,6 +52,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let may_write = !statements.iter().all(ParsedStatement::is_query);
     run_async(async {
         let client = arguments.connection.connect().await?;
+        if arguments.progress || std::io::stderr().is_terminal() {
+            let process_id = client.query_one("SELECT pg_backend_pid()", &[]).await?.get(0);
+            tokio::spawn(async move {
+                if let Err(error) = print_progress(&arguments.connection, process_id).await {
+                    eprintln!("cannot read the progress: {error:#}");
+                }
+            });
+        }
         let result = print_results(&client, &text, arguments.format).await;
         result.map_err(|error| if may_write { classify_commit_error(error) } else { error })
     })
@@ -76,29 +88,27 @@ pub async fn print_results(client: &Client, text: &str, format: OutputFormat) ->
     {
         types.extend(statement.columns().iter().map(|column| column.type_().clone()));
     }
-    let mut output = BufWriter::new(std::io::stdout());
     let mut messages = pin!(client.simple_query_raw(text).await?);
-    let mut result: Option<TextRows> = None;
+    let mut printer = None;
     while let Some(message) = messages.try_next().await? {
-        match (message, &mut result) {
+        match (message, &mut printer) {
             (SimpleQueryMessage::RowDescription(columns), _) => {
                 let names = columns.iter().map(|column| column.name().to_owned()).collect();
-                result = Some(TextRows { names, types: types.clone(), rows: Vec::new() });
+                let output = BufWriter::with_capacity(64 << 10, std::io::stdout());
+                printer = Some(RowPrinter::start(names, types.clone(), format, output)?);
             }
-            (SimpleQueryMessage::Row(row), Some(result)) => {
-                result
-                    .rows
-                    .push((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect());
-            }
-            (SimpleQueryMessage::CommandComplete(row_count), result) => match result.take() {
-                Some(rows) => rows.write_to(&mut output, format)?,
+            (SimpleQueryMessage::Row(row), Some(printer)) => printer.print_row(
+                (0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect(),
+            )?,
+            (SimpleQueryMessage::CommandComplete(row_count), printer) => match printer.take() {
+                Some(printer) => printer.finish()?,
                 None if format == OutputFormat::Table => {
-                    writeln!(output, "OK, {row_count} rows affected")?
+                    writeln!(std::io::stdout(), "OK, {row_count} rows affected")?
                 }
                 None => {}
             },
             _ => {}
         }
     }
-    Ok(output.flush()?)
+    Ok(())
 }

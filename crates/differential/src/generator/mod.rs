@@ -236,6 +236,10 @@ fn draw_settings(choices: &mut Choices) -> String {
             sql += &format!("; SET cutwise.{setting}");
         }
     }
+    // This takes no draw, so that the statements of a seed stay the same.
+    if sql.len().is_multiple_of(4) {
+        sql += "; SET cutwise.force_export = on";
+    }
     if choices.draw_boolean(30) {
         sql += &format!(
             "; SET TIME ZONE '{}'",

@@ -87,6 +87,7 @@ pub struct QueryReport {
     pub rounds: f64,
     pub predicted_rounds: Option<f64>,
     pub attempt_count: u32,
+    pub export_progress: Option<cutwise_query::ExportProgress>,
     pub plan_json: Option<String>,
     pub trace_json: Option<String>,
 }
@@ -107,6 +108,7 @@ impl QueryReport {
             rounds: record.measurements.rounds,
             predicted_rounds: record.planned.as_ref().map(|planned| planned.prediction.rounds),
             attempt_count: record.measurements.attempt_count,
+            export_progress: *origin.export_progress.borrow(),
             plan_json: None,
             trace_json: None,
         }

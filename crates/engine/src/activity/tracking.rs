@@ -54,6 +54,7 @@ impl Session {
             sql: self.statement_text.clone(),
             role_name: self.entry.role_name.clone(),
             is_plan_visible: false,
+            export_progress: Default::default(),
             start_time: self.statement_start_time,
             start_timestamp: self.entry.state.lock().statement_timestamp.unwrap_or_default(),
         }

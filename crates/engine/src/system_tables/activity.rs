@@ -41,6 +41,12 @@ fn build_query_table(queries: &[QueryReport], context: &SessionContext) -> Catal
         .add_column("role_name", |query| query.role_name.clone())
         .add_column("node", |query| find_node_name(context, query.node))
         .add_column("pid", |query| query.process_id)
+        .add_column("is_export", |query| query.export_progress.is_some())
+        .add_column("received_rows", |query| Some(query.export_progress?.received_row_count as i64))
+        .add_column("expected_rows", |query| {
+            Some(query.export_progress?.expected_row_count? as i64)
+        })
+        .add_column("received_bytes", |query| Some(query.export_progress?.received_bytes as i64))
         .build()
 }
 

@@ -17,6 +17,7 @@ mod ddl_recovery;
 mod equal_values;
 mod erasure;
 mod exchanges;
+mod exports;
 mod factoring;
 mod first_runs;
 mod forced_recovery;

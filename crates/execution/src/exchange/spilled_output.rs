@@ -11,7 +11,7 @@ use crate::stage::{Overflow, Pipeline, SpilledBlock, SpilledRows, StageId, Stage
 
 impl Interpreter<'_> {
     /// Combines the rows of `blocks` with `output`, as the exchange `kind` of `stage` demands.
-    pub(super) async fn add_spilled_blocks(
+    pub(crate) async fn add_spilled_blocks(
         &self,
         stage: StageId,
         kind: &ExchangeKind,

@@ -57,6 +57,7 @@ pub struct QueryProgram {
     pub forces_streaming: bool,
     /// Whether the ranks measure each operator, and not only each stage.
     pub is_profiled: bool,
+    pub result_storage: crate::ResultStorage,
 }
 
 /// Whether an exchange that is far larger than predicted fails the job.

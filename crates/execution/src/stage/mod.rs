@@ -19,6 +19,6 @@ pub(crate) use self::profile::{
     Profiler, get_operator_profiler, record_second_run, update_stage_record,
 };
 pub use self::reuse::CacheMode;
-pub(crate) use self::reuse::OutputEntry;
+pub(crate) use self::reuse::{OutputEntry, compute_output_name};
 pub(crate) use self::spill::{SpillWriter, SpilledBlock, SpilledRows, compute_block_bytes};
 pub(crate) use suspension::PipelineTask;

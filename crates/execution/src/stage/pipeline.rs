@@ -15,6 +15,7 @@ use cutwise_types::{Batch, ColumnData, Result, TableId, hash_rows};
 
 use super::{SpillWriter, SpilledRows, StageId, compute_block_bytes};
 use crate::exchange::estimate_sorted_bytes;
+use crate::export::{find_spilled_rows, write_blocks};
 
 /// Work on fewer rows than this takes less time than a switch to a compute thread.
 const INLINE_ROW_COUNT: usize = 256;
@@ -65,6 +66,11 @@ impl StageOutput {
         self.deferred.is_none() && self.discarded.is_none() && self.spilled.is_none()
     }
 
+    /// Returns the output of a graph's last stage, which is held or spilled as a whole.
+    pub fn into_answer(self) -> Relation {
+        Relation { source: self.spilled.map(|rows| Arc::new(rows) as _), ..self.rows }
+    }
+
     /// Makes the spilled rows of `stage` readable by its consumers.
     pub fn defer_spilled_rows(mut self, stage: StageId) -> Self {
         if let Some(rows) = self.spilled.clone() {
@@ -85,6 +91,10 @@ impl From<Relation> for StageOutput {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Overflow {
     Hold,
+    /// The rows are spilled, in their order.
+    Spool,
+    /// The rows are spilled whatever their size, as the blocks of an export.
+    Export,
     /// The consumers run the pipeline themselves, also if memory is short. If it has an operator
     /// that blocks, its output is spilled instead.
     Defer,
@@ -198,7 +208,16 @@ impl Pipeline {
         context: &LocalContext,
     ) -> Result<StageOutput> {
         let context = &self.create_context(context);
+        let wrap_spilled_rows = |rows| StageOutput {
+            spilled: Some(rows),
+            ..Relation::empty(self.plan.get_fields()).into()
+        };
         let (is_held, is_deferrable, may_spill) = match overflow {
+            Overflow::Export => return write_blocks(&self.plan, context).map(wrap_spilled_rows),
+            Overflow::Spool => match find_spilled_rows(self) {
+                Some(rows) => return Ok(wrap_spilled_rows(rows)),
+                None => (false, false, true),
+            },
             Overflow::Hold => (true, false, false),
             Overflow::Skip => {
                 let rows = Relation::empty(self.plan.get_fields());
@@ -214,7 +233,8 @@ impl Pipeline {
         if is_held || self.is_reference() {
             return Ok(execute_local(&self.plan, context)?.into());
         }
-        let max_resident_bytes = max_held_bytes * HELD_AGGREGATE_FACTOR;
+        let max_resident_bytes =
+            max_held_bytes * if overflow == Overflow::Spool { 1 } else { HELD_AGGREGATE_FACTOR };
         if is_deferrable
             && self.plan.contains_operator(&|operator| matches!(operator, Plan::Aggregate(_)))
         {

@@ -164,7 +164,7 @@ impl<'a> OutputEntry<'a> {
 
 /// Returns a name that two pipelines share only if an output of one is an output of the other, on
 /// the same snapshot and rank. Returns `None` if an input is on disk.
-pub(super) fn compute_output_name(pipeline: &Pipeline) -> Option<Digest> {
+pub(crate) fn compute_output_name(pipeline: &Pipeline) -> Option<Digest> {
     let inputs = pipeline.relations.iter().map(|(&id, relation)| {
         let (rows, is_ordered) = (&relation.batch, observes_order(&pipeline.plan, id, true));
         (id, rows.row_count, PipelineInput { rows, is_ordered }.compute_digest())

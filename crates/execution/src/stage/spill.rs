@@ -27,15 +27,15 @@ pub(crate) struct SpilledRows {
 #[derive(Clone)]
 pub(crate) struct SpilledBlock {
     file: Arc<dyn SpillFile>,
-    header: BlockHeader,
+    pub header: BlockHeader,
 }
 
 #[derive(Clone)]
-struct BlockHeader {
+pub(crate) struct BlockHeader {
     offset: u64,
-    byte_count: usize,
-    row_count: usize,
-    digest: Digest,
+    pub byte_count: usize,
+    pub row_count: usize,
+    pub digest: Digest,
 }
 
 #[derive(Default)]
@@ -81,15 +81,26 @@ impl SpillWriter {
             self.write_block(&rows.slice(0..row_count / 2), context)?;
             return self.write_block(&rows.slice(row_count / 2..row_count), context);
         }
+        self.append_block(&encode_batch(rows), row_count, context)
+    }
+
+    /// Appends the encoding of `row_count` rows. Blocking.
+    pub fn append_block(
+        &mut self,
+        bytes: &[u8],
+        row_count: usize,
+        context: &LocalContext,
+    ) -> Result<()> {
+        let convert_io_error =
+            |error| convert_io_error(error).add_context(format_args!("node {}", context.rank_name));
         let storage = &context.resources.spill_storage;
         let file = match &mut self.file {
             Some(file) => file,
             file => file.insert(storage.create_file().map_err(convert_io_error)?),
         };
-        let bytes = encode_batch(rows);
         let offset = self.headers.last().map_or(0, |last| last.offset + last.byte_count as u64);
-        file.write_bytes(offset, &bytes).map_err(convert_io_error)?;
-        let (byte_count, digest) = (bytes.len(), compute_digest(&bytes));
+        file.write_bytes(offset, bytes).map_err(convert_io_error)?;
+        let (byte_count, digest) = (bytes.len(), compute_digest(bytes));
         self.headers.push(BlockHeader { offset, byte_count, row_count, digest });
         Ok(())
     }
@@ -103,6 +114,11 @@ impl SpillWriter {
 impl SpilledBlock {
     /// Blocking.
     pub fn read_rows(&self) -> Result<Batch> {
+        decode_batch(&self.read_bytes()?)
+    }
+
+    /// Blocking.
+    pub fn read_bytes(&self) -> Result<Vec<u8>> {
         let BlockHeader { offset, byte_count, digest, .. } = self.header;
         let mut bytes = vec![0; byte_count];
         self.file.read_bytes(offset, &mut bytes).map_err(convert_io_error)?;
@@ -111,7 +127,7 @@ impl SpilledBlock {
                 "checksum mismatch in {byte_count} bytes at offset {offset} of a spill file"
             )));
         }
-        decode_batch(&bytes)
+        Ok(bytes)
     }
 }
 

@@ -13,6 +13,11 @@ const MIN_FREE_BYTES: u64 = 256 << 20;
 
 pub trait SpillStorage: Send + Sync {
     fn create_file(&self) -> io::Result<Box<dyn SpillFile>>;
+
+    /// Returns how many more bytes the files may take, or `u64::MAX` if that is unknown.
+    fn get_available_bytes(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 /// Dropping it frees its bytes.
@@ -28,14 +33,20 @@ impl SpillStorage for SpillDirectory {
     fn create_file(&self) -> io::Result<Box<dyn SpillFile>> {
         Ok(Box::new(tempfile::tempfile_in(&self.0)?))
     }
+
+    fn get_available_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.0).map_or(u64::MAX, |disk| count_available_bytes(&disk))
+    }
+}
+
+fn count_available_bytes(disk: &rustix::fs::StatVfs) -> u64 {
+    let min_free_bytes = MIN_FREE_BYTES.min(disk.f_blocks.saturating_mul(disk.f_frsize) / 20);
+    disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(min_free_bytes)
 }
 
 impl SpillFile for File {
     fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let disk = rustix::fs::fstatvfs(&*self)?;
-        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-        let min_free_bytes = MIN_FREE_BYTES.min(disk.f_blocks.saturating_mul(disk.f_frsize) / 20);
-        if free_bytes.saturating_sub(bytes.len() as u64) < min_free_bytes {
+        if count_available_bytes(&rustix::fs::fstatvfs(&*self)?) < bytes.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
         }
         measure_disk_access(|| self.write_all_at(bytes, offset))

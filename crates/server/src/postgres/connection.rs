@@ -167,7 +167,7 @@ impl Connection {
             let result = self.run_command(command, &[], index + 1 == commands.len()).await?;
             if let Some(rows) = &result.rows {
                 self.writer.queue_row_description(&rows.columns, &[])?;
-                self.send_rows(rows, 0..rows.batch.row_count, &[]).await?;
+                self.send_rows(rows, 0..rows.count_rows(), &[]).await?;
             }
             self.writer.queue_command_tag(result.tag)?;
             tokio::task::consume_budget().await;
@@ -224,7 +224,7 @@ impl Connection {
     pub async fn send_rows(
         &mut self,
         rows: &ResultSet,
-        range: Range<usize>,
+        mut range: Range<usize>,
         formats: &[ValueFormat],
     ) -> WireResult {
         let columns = rows.columns.iter().enumerate();
@@ -235,16 +235,19 @@ impl Connection {
         let encode_row = move |batch: &Batch, row, body: &mut Vec<u8>| {
             encode_tuple(batch, row, &fields, &zone, body)
         };
-        let check_interruption = || self.session.check_transfer_interruption(rows);
-        self.writer
-            .write_rows(
-                MESSAGE_TYPE_BYTE_DATA_ROW,
-                &rows.batch,
-                range,
-                encode_row,
-                check_interruption,
-            )
-            .await
+        let mut check_interruption = || self.session.check_transfer_interruption(rows);
+        while !range.is_empty() {
+            let (batch, indexes) = rows.read_rows(range.clone()).await?;
+            range.start += indexes.len();
+            let (message_type, encode_row) = (MESSAGE_TYPE_BYTE_DATA_ROW, encode_row.clone());
+            (self.writer)
+                .write_rows(message_type, &batch, indexes, encode_row, &mut check_interruption)
+                .await?;
+            if !range.is_empty() {
+                check_interruption()?;
+            }
+        }
+        Ok(())
     }
 
     fn queue_notices(&mut self) -> io::Result<()> {

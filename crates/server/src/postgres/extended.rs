@@ -179,7 +179,7 @@ impl Connection {
         let StatementResult { tag, rows } = result;
         if let Some(rows) = rows {
             let start = portal.sent_row_count;
-            let row_count = max_row_count.min(rows.batch.row_count - start);
+            let row_count = max_row_count.min(rows.count_rows() - start);
             self.send_rows(rows, start..start + row_count, &portal.result_formats).await?;
             portal.sent_row_count += row_count;
             if row_count == max_row_count {
