@@ -279,6 +279,25 @@ impl Plan {
         rewrite(plan)
     }
 
+    /// As [`Self::list_scans`], with the predicates that each row of the scan must satisfy before any
+    /// other operator reads it.
+    pub fn list_filtered_scans(&self) -> Vec<(&Scan, Vec<&Expr>)> {
+        let mut scans =
+            Vec::from_iter(self.list_scans().into_iter().map(|scan| (scan, Vec::new())));
+        self.visit_operators(&mut |operator| {
+            let Self::Filter { input, predicate } = operator else { return };
+            let mut input = &**input;
+            while let Self::Filter { input: next, .. } = input {
+                input = next;
+            }
+            if let Self::Scan(filtered) = input {
+                let entries = scans.iter_mut().filter(|(scan, _)| std::ptr::eq(*scan, filtered));
+                entries.for_each(|(_, predicates)| predicates.push(predicate));
+            }
+        });
+        scans
+    }
+
     /// Lists every scan, including those of `Marginals` and `Lookup`.
     pub fn list_scans(&self) -> Vec<&Scan> {
         let mut scans = Vec::new();

@@ -125,6 +125,15 @@ impl HolderMap {
         Self::from_classes(keys, |index| Some(self.get_list(index).clone()))
     }
 
+    /// Keeps the entries that list one of `ranks`, and the widespread ones, which list no holder.
+    pub(crate) fn select_ranks(&self, ranks: &NodeSet) -> Self {
+        let is_kept = |holders: &Holders| {
+            !holders.get_widespread_sides().is_empty()
+                || holders.get_listed_holders().iter().any(|(rank, _)| ranks.contains(*rank))
+        };
+        self.map_lists(|holders| is_kept(holders).then(|| holders.clone()))
+    }
+
     /// Returns the entries that list `rank`.
     pub fn select_rank(&self, rank: NodeId) -> Self {
         self.map_lists(|holders| holders.lists_rank(rank).then(|| holders.clone()))

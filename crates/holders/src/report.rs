@@ -178,15 +178,10 @@ pub(crate) fn create_patch(
 }
 
 impl Patch {
-    /// Keeps the entries that list one of `ranks`, and the widespread ones, which list no holder.
     pub fn select_ranks(&self, ranks: &NodeSet) -> Self {
-        let is_kept = |holders: &Holders| {
-            !holders.get_widespread_sides().is_empty()
-                || holders.get_listed_holders().iter().any(|(rank, _)| ranks.contains(*rank))
-        };
         Self {
             reset_ranks: self.reset_ranks.clone(),
-            entries: self.entries.map_lists(|holders| is_kept(holders).then(|| holders.clone())),
+            entries: self.entries.select_ranks(ranks),
             widespread_keys: self.widespread_keys.clone(),
             ..*self
         }

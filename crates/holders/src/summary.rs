@@ -116,6 +116,13 @@ impl IndexSummary {
         self.statistics.iter().map(|row| row[0].key_count).sum()
     }
 
+    /// Returns the sides whose number of keys differs from that in `other`.
+    pub fn find_changed_sides(&self, other: &Self) -> Sides {
+        let pairs = self.statistics.iter().zip(&other.statistics).enumerate();
+        let changed = pairs.filter(|(_, (own, other))| own[0].key_count != other[0].key_count);
+        changed.fold(Sides::default(), |sides, (index, _)| sides | Side(index).into())
+    }
+
     /// Adds the ranks of `other`.
     pub fn merge(&mut self, other: Self) {
         self.widespread_keys.merge(&other.widespread_keys);

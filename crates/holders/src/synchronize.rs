@@ -36,6 +36,8 @@ pub struct Synchronization {
     pub is_registry_lost: bool,
     /// Whether any changed key has several holders.
     pub has_shared_keys: bool,
+    /// Whether a rank lacked the epoch, so that all its keys were pending.
+    pub has_reset_ranks: bool,
     /// Among the changed keys of all ranks.
     pub widespread_keys: WidespreadKeys,
     /// Over all ranks.
@@ -59,6 +61,7 @@ pub async fn synchronize_keys(
         is_patched: false,
         is_registry_lost: false,
         has_shared_keys: false,
+        has_reset_ranks: false,
         widespread_keys: WidespreadKeys::default(),
         pending_count: 0,
         changed_entries: None,
@@ -140,6 +143,7 @@ impl Synchronization {
         patch: Patch,
     ) -> Result<Self> {
         (self.is_patched, self.has_shared_keys) = (patch.is_needed, patch.has_shared_keys);
+        self.has_reset_ranks = !patch.reset_ranks.is_empty();
         self.widespread_keys = patch.widespread_keys.clone();
         if patch.is_needed {
             let (keys, key_count) = (keys.clone(), keys.holders.len() / 4 + codes.len());

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// Below this delay of a link, a second round of pins costs queries more than it saves writes.
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(60);
+/// So it does unless the early ranks are this many times as far away as all others.
+const MIN_DISTANCE_RATIO: u32 = 3;
 /// Outlasts the suspicion of a paused node, and a replica's wait before it may be read.
 const BASE_LEASE: Duration = Duration::from_secs(1);
 const LEASE_PER_PIN_TIME: u32 = 3;
@@ -72,7 +74,7 @@ impl PinSchedule {
                 None => near_distance = near_distance.max(distance),
             }
         }
-        if 2 * early_count >= homes.len() || 2 * far_distance < 3 * near_distance {
+        if 2 * early_count >= homes.len() || far_distance < MIN_DISTANCE_RATIO * near_distance {
             (early_roots, near_distance) = (NodeSet::new(), near_distance.max(far_distance));
         }
         let lease = BASE_LEASE + LEASE_PER_PIN_TIME * expected_time.max(2 * near_distance);

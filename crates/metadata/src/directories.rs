@@ -16,7 +16,7 @@ use crate::{Metadata, MetadataId, RefreshPriority, RefreshRequest, Version};
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 /// Sending this many bytes of keys to the leader takes about a minute at 2 Mbit/s.
-const MAX_SENT_BYTES: u64 = 24 << 20;
+pub(crate) const MAX_SENT_BYTES: u64 = 24 << 20;
 const CHUNK_BYTES: u64 = 128 << 10;
 /// All directories together take at most this share of the node's memory.
 const MEMORY_DIVISOR: u64 = 8;

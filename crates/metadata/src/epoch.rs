@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::coverage::Coverage;
 use crate::files::{EncodedHolders, StoredEpoch};
 use crate::registration::RegistrationState;
+use crate::time_windows::TimeWindows;
 use crate::{IndexDefinition, Metadata, Version};
 
 /// A side is searched for deleted keys once its keys have grown, or its rows have shrunk, by this
@@ -193,6 +194,49 @@ impl LoadedKeys {
             .iter()
             .fold(KeySet::default(), |keys, side| keys.union(&self.scans[side.0].pending));
         RankKeys { holders, known: self.known.clone(), pending, ..RankKeys::default() }
+    }
+
+    /// As [`Self::to_rank_keys`], for a plan that reads only the `windows` of some sides. Keys that only
+    /// other rows have are not pending.
+    pub fn to_windowed_rank_keys(
+        &self,
+        definition: &IndexDefinition,
+        context: &LocalContext,
+        windows: &[(Side, Option<TimeWindows>)],
+    ) -> Result<RankKeys> {
+        let mut keys = self.to_rank_keys(Sides::default());
+        for (side, windows) in windows {
+            let scan = &self.scans[side.0];
+            let mut pending = scan.pending.clone();
+            if let Some(windows) = windows.as_ref().filter(|_| !pending.is_empty())
+                && let Some((_, snapshot)) =
+                    definition.list_snapshots(context, (*side).into()).pop()
+            {
+                let rows = windows.select_rows(&scan.published_rows.select_uncovered(&snapshot))?;
+                pending = pending.intersection(&definition.read_keys(
+                    context,
+                    *side,
+                    &rows,
+                    usize::MAX,
+                )?);
+            }
+            keys.pending = keys.pending.union(&pending);
+        }
+        Ok(keys)
+    }
+
+    /// Returns the stored rows of the parts in which [`Self::to_windowed_rank_keys`] searches.
+    pub fn count_unpublished_rows(
+        &self,
+        definition: &IndexDefinition,
+        context: &LocalContext,
+        sides: Sides,
+    ) -> usize {
+        let snapshots = definition.list_snapshots(context, sides).into_iter();
+        let scans = snapshots.map(|(side, snapshot)| (&self.scans[side.0], snapshot));
+        let parts = (scans.filter(|(scan, _)| !scan.pending.is_empty()))
+            .flat_map(|(scan, snapshot)| scan.published_rows.select_uncovered(&snapshot).parts);
+        parts.map(|part| part.row_count()).sum()
     }
 
     /// Whether enough of the known keys of `side` may be deleted to justify reading all its rows.

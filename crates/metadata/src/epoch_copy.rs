@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::epoch::{Epoch, LoadedKeys};
-use crate::requests::MetadataRequest;
+use crate::requests::{MAX_SMALL_UPDATE_BYTES, MetadataRequest};
 use crate::{IndexDefinition, Metadata, MetadataId, Version};
 
 /// Other background messages wait for one piece only.
@@ -49,6 +49,12 @@ pub(crate) struct CopyPiece {
     bytes: Bytes,
     /// Present in the last piece.
     key_count: Option<usize>,
+}
+
+impl CopyPiece {
+    pub fn is_small(&self) -> bool {
+        self.offset + self.bytes.len() <= MAX_SMALL_UPDATE_BYTES
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,21 +1,12 @@
 //! Chooses the published index that serves each pair of key sources.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use cutwise_algebra::{KeySource, Plan};
 use cutwise_holders::{IndexSummary, Sides, WidespreadKeys};
-use cutwise_topology::Tree;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
-use crate::{Content, Entry, IndexDefinition, Metadata, MetadataKey, Version};
-
-/// For this long after a pending key proved shared, ranks search one hop for holders, and after that
-/// missed too often, two hops.
-const SEARCH_PERIOD: Duration = Duration::from_secs(30);
-/// The weight of the latest search in the share of misses.
-const MISS_WEIGHT: f32 = 1.0 / 16.0;
+use crate::{Content, Entry, GuessMethod, IndexDefinition, Metadata, MetadataKey, Version};
 
 /// One index of a query, and the epoch that the query names.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,8 +18,7 @@ pub struct NamedIndex {
     /// Whether the holders of NULL matter. They do not to a join.
     pub(crate) consults_null: bool,
     pub(crate) widespread_keys: WidespreadKeys,
-    /// How far ranks search for the holders of their pending keys. Each hop takes two rounds.
-    pub(crate) search_hop_count: usize,
+    pub guess_method: GuessMethod,
     /// Whether exchanges use the guess before it is checked.
     pub is_speculative: bool,
 }
@@ -41,19 +31,6 @@ impl NamedIndex {
 }
 
 impl Entry {
-    /// A miss costs about a round trip over `tree`, and a second hop one over a link.
-    pub(crate) fn record_search(&mut self, has_missed: bool, tree: &Tree) {
-        self.miss_share += MISS_WEIGHT * (f32::from(has_missed) - self.miss_share);
-        if has_missed && self.miss_share * tree.compute_height() as f32 > 1.0 {
-            self.last_widening_time = Some(Instant::now());
-        }
-    }
-
-    fn choose_search_hop_count(&self) -> usize {
-        let times = [self.last_sharing_time, self.last_widening_time].into_iter();
-        times.take_while(|time| time.is_some_and(|time| time.elapsed() < SEARCH_PERIOD)).count()
-    }
-
     pub(crate) fn get_definition(&self) -> Option<&IndexDefinition> {
         if let MetadataKey::Index(definition) = &*self.metadata_key {
             Some(definition)
@@ -112,13 +89,9 @@ impl Metadata {
                 definition: definition.clone(),
                 version: entry.publication.version,
                 sides,
-consults_null: plan.contains_operator(&|operator| {
-    let required = IndexDefinition::for_operator(operator);
-    !matches!(operator, Plan::Exchange(exchange) if !exchange.kind.routes_null_key())
-    && required.is_some_and(|required| definition.find_sides(&required).is_some())
-}),
+                consults_null: consults_null_key(plan, definition),
                 widespread_keys: summary.widespread_keys.select_sides(sides),
-                search_hop_count: entry.choose_search_hop_count(),
+                guess_method: GuessMethod::Nearby { hop_count: entry.history.choose_hop_count() },
                 is_speculative: entry.patch_counts.get(&sides).is_none_or(|&count| count < 2),
             });
         }
@@ -144,4 +117,12 @@ consults_null: plan.contains_operator(&|operator| {
         });
         is_missing.then(|| IndexDefinition::for_domain(sources, generation))
     }
+}
+
+fn consults_null_key(plan: &Plan, definition: &IndexDefinition) -> bool {
+    plan.contains_operator(&|operator| {
+        let required = IndexDefinition::for_operator(operator);
+        !matches!(operator, Plan::Exchange(exchange) if !exchange.kind.routes_null_key())
+            && required.is_some_and(|required| definition.find_sides(&required).is_some())
+    })
 }

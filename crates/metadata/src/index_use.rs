@@ -3,10 +3,11 @@
 use std::future::pending;
 use std::sync::Arc;
 
+use cutwise_algebra::Plan;
 use cutwise_collective::Communicator;
 use cutwise_holders::{
-    HolderMap, PendingLimit, RankKeys, RegistryLocation, Synchronization, WidespreadKeys,
-    compute_keys, search_nearby, synchronize_keys,
+    HolderMap, PendingLimit, RankKeys, RegistryLocation, Side, Synchronization, WidespreadKeys,
+    compute_keys, search_directory, search_nearby, synchronize_keys,
 };
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_topology::Tree;
@@ -15,10 +16,11 @@ use tokio::sync::oneshot;
 
 use crate::epoch::Epoch;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
-use crate::{Metadata, MetadataId, NamedIndex, suggest_refresh};
+use crate::time_windows::TimeWindows;
+use crate::{GuessMethod, Metadata, MetadataId, NamedIndex, suggest_refresh};
 
 const TREE_CHANNEL: usize = 0;
-const NEIGHBOUR_CHANNEL: usize = 1;
+const SEARCH_CHANNEL: usize = 1;
 const FALLBACK_CHANNEL: usize = 2;
 /// Above this many pending keys, broadcasting them for each query costs more than a new epoch.
 const REFRESH_PENDING_COUNT: usize = 200;
@@ -44,6 +46,7 @@ pub struct HolderView {
 pub struct IndexUse<'a> {
     pub metadata: &'a Metadata,
     pub rank: &'a Rank,
+    pub plan: &'a Plan,
     pub index: &'a NamedIndex,
     pub index_position: usize,
     pub max_pending_count: usize,
@@ -133,7 +136,10 @@ impl IndexUse<'_> {
         let needs_refresh = view.is_patched || has_many_keys;
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
-        self.metadata.record_use(metadata_id, self.index, tree, view.is_patched);
+        let late_row_time = (outcome.has_shared_keys && !outcome.has_reset_ranks)
+            .then(|| self.find_end_time())
+            .flatten();
+        self.metadata.record_use(metadata_id, self.index, tree, view.is_patched, late_row_time);
         if needs_refresh && self.rank.id() == self.rank.control_tree.root {
             suggest_refresh(self.metadata, metadata_id);
         }
@@ -150,6 +156,9 @@ impl IndexUse<'_> {
     ) -> Result<RankKeys> {
         let (rank, sides, topology) =
             (self.rank.id(), self.index.sides, &self.rank.catalog.topology);
+        if self.index.guess_method == GuessMethod::Epoch {
+            return Ok(keys);
+        }
         if let Some((registrations, location)) =
             epoch.and_then(|epoch| epoch.registration.get_registrations(tree.root))
         {
@@ -158,13 +167,28 @@ impl IndexUse<'_> {
                 move || Ok(keys.with_registrations(rank, registrations, location, sides));
             keys = compute_keys(key_count, add_registrations).await?;
         }
-        if let hop_count @ 1.. = self.index.search_hop_count {
+        let channel = channel.open_channel(SEARCH_CHANNEL);
+        if let GuessMethod::Nearby { hop_count: hop_count @ 1.. } = self.index.guess_method {
             let mut neighbours = topology.get_neighbours(rank).to_vec();
             neighbours.retain(|&neighbour| tree.contains(neighbour));
-            let channel = channel.open_channel(NEIGHBOUR_CHANNEL);
             keys = search_nearby(&channel, &neighbours, &keys, sides, hop_count).await?;
+        } else if self.index.guess_method == GuessMethod::Directory {
+            keys = search_directory(&channel, tree, &keys, sides).await?;
         }
         keys.apply_guesses().await
+    }
+
+    /// Returns `None` unless the ranks report only the keys of the rows that the plan can read.
+    fn list_windows(&self) -> Option<Vec<(Side, Option<TimeWindows>)>> {
+        let sources = self.index.definition.iterate_sources(self.index.sides);
+        let windows =
+            sources.map(|(side, source)| (side, TimeWindows::new(self.plan, source.table)));
+        (self.index.guess_method == GuessMethod::Epoch).then(|| windows.collect())
+    }
+
+    fn find_end_time(&self) -> Option<i64> {
+        let windows = self.list_windows()?.into_iter().filter_map(|(_, windows)| windows);
+        windows.map(|windows| windows.get_end_time()).max()
     }
 
     async fn prove_guesses(&self, epoch: Option<&Epoch>, keys: RankKeys) -> Option<u64> {
@@ -217,8 +241,17 @@ impl IndexUse<'_> {
             scan_rank_keys(self.metadata, self.rank, definition, sides, version).await?
         {
             let key_count = keys.count_pending_keys(sides);
-            let merge_sides = move || Ok(keys.to_rank_keys(sides));
-            return Ok((Some(epoch), compute_keys(key_count, merge_sides).await?));
+            let keys = match (key_count > 0).then(|| self.list_windows()).flatten() {
+                Some(windows) => {
+                    let (definition, context) = (definition.clone(), self.rank.local.clone());
+                    let row_count = keys.count_unpublished_rows(&definition, &context, sides);
+                    let select_keys =
+                        move || keys.to_windowed_rank_keys(&definition, &context, &windows);
+                    compute_keys(key_count + row_count / 8, select_keys).await?
+                }
+                None => compute_keys(key_count, move || Ok(keys.to_rank_keys(sides))).await?,
+            };
+            return Ok((Some(epoch), keys));
         }
         let publication = self.metadata.find_publication(metadata_id);
         if publication.is_some_and(|publication| publication.version > version) {

@@ -15,6 +15,7 @@ mod epoch_copy;
 mod epochs;
 mod erasure;
 mod files;
+mod guess_choice;
 mod index_build;
 mod index_choice;
 mod index_definition;
@@ -31,6 +32,7 @@ mod refresh_jobs;
 mod registration;
 mod requests;
 mod statistics;
+mod time_windows;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -50,6 +52,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use self::build_progress::BuildProgress;
 use self::epochs::EpochStore;
 use self::files::MetadataFiles;
+pub use self::guess_choice::GuessMethod;
+use self::guess_choice::KeyHistory;
 pub use self::index_choice::NamedIndex;
 pub use self::index_definition::IndexDefinition;
 pub use self::index_use::{HolderView, IndexUse, sum_proofs};
@@ -129,12 +133,7 @@ struct Entry {
     was_used: bool,
     /// For each set of sides, how many of the latest queries, without a gap, guessed the holders of a key wrongly.
     patch_counts: BTreeMap<Sides, u32>,
-    /// When a query or a refresh last found a pending key with several holders.
-    last_sharing_time: Option<Instant>,
-    /// A moving average of whether a search of one hop missed a holder.
-    miss_share: f32,
-    /// When those misses last cost more rounds than a second hop.
-    last_widening_time: Option<Instant>,
+    history: KeyHistory,
     /// When this node last received a version or suggested a refresh.
     last_refresh_time: Instant,
 }
@@ -157,9 +156,7 @@ impl Entry {
             last_use_time: Instant::now(),
             was_used: false,
             patch_counts: BTreeMap::new(),
-            last_sharing_time: None,
-            miss_share: 0.0,
-            last_widening_time: None,
+            history: KeyHistory::default(),
             last_refresh_time: Instant::now(),
         }
     }
@@ -238,27 +235,32 @@ impl Metadata {
         self.epochs.memory.get_used_bytes()
     }
 
-    /// Keeps `metadata_id` from being evicted.
+    /// Keeps `metadata_id` from being evicted. `late_row_time` is the end of a time window that had a
+    /// new shared key.
     fn record_use(
         &self,
         metadata_id: MetadataId,
         index: &NamedIndex,
         tree: &Tree,
         is_patched: bool,
+        late_row_time: Option<i64>,
     ) {
-        let sides = index.sides;
-        if let Some(entry) = self.entries.lock().get_mut(&metadata_id) {
-            (entry.last_use_time, entry.was_used) = (Instant::now(), true);
-            if index.search_hop_count == 1 {
-                entry.record_search(is_patched, tree);
-            }
-            let count = entry.patch_counts.remove(&sides).unwrap_or(0);
-            entry.patch_counts.extend(is_patched.then_some((sides, count.saturating_add(1))));
+        let mut entries = self.entries.lock();
+        let Some(entry) = entries.get_mut(&metadata_id) else { return };
+        (entry.last_use_time, entry.was_used) = (Instant::now(), true);
+        if index.guess_method == GuessMethod::Epoch {
+            return late_row_time.into_iter().for_each(|time| entry.history.record_late_row(time));
         }
+        if index.guess_method == (GuessMethod::Nearby { hop_count: 1 }) {
+            entry.history.record_search(is_patched, tree);
+        }
+        let count = entry.patch_counts.remove(&index.sides).unwrap_or(0);
+        entry.patch_counts.extend(is_patched.then_some((index.sides, count.saturating_add(1))));
     }
 
     fn record_shared_keys(&self, metadata_id: MetadataId) {
-        let record_time = |entry: &mut Entry| entry.last_sharing_time = Some(Instant::now());
+        let record_time =
+            |entry: &mut Entry| entry.history.last_sharing_time = Some(Instant::now());
         self.entries.lock().entry(metadata_id).and_modify(record_time);
     }
 
@@ -273,9 +275,12 @@ impl Metadata {
         let mut entries = self.entries.lock();
         if let Some(previous) = entries.get(&id) {
             (entry.last_use_time, entry.was_used) = (previous.last_use_time, previous.was_used);
-            entry.last_sharing_time = previous.last_sharing_time;
-            entry.miss_share = previous.miss_share;
-            entry.last_widening_time = previous.last_widening_time;
+            entry.history.clone_from(&previous.history);
+            if let (Content::Index(old), Content::Index(new)) =
+                (&previous.publication.content, &entry.publication.content)
+            {
+                entry.history.record_epoch(old, new);
+            }
             entry.patch_counts.clone_from(&previous.patch_counts);
         }
         entries.insert(id, entry);

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::epoch::Epoch;
-use crate::requests::MetadataRequest;
+use crate::requests::{MAX_SMALL_UPDATE_BYTES, MetadataRequest};
 use crate::{Metadata, MetadataId, MetadataKey, Version};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,6 +54,12 @@ pub(crate) struct RegistrationMessage {
     version: Version,
     rank: NodeId,
     keys: EncodedKeys,
+}
+
+impl RegistrationMessage {
+    pub fn is_small(&self) -> bool {
+        self.keys.bytes.len() <= MAX_SMALL_UPDATE_BYTES
+    }
 }
 
 /// Names keys that the sender has registered for another epoch.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_runtime::encode_message;
 use cutwise_transport::Request;
-use cutwise_transport::{Class, Service};
+use cutwise_transport::{Class, FIRST_SHARED_FLOW, Service};
 use serde::{Deserialize, Serialize};
 
 use crate::catch_up::list_newer_publications;
@@ -16,6 +16,11 @@ use crate::epoch_copy::{
 };
 use crate::registration::{EarlierCalls, RegistrationMessage, record_holders, record_keys};
 use crate::{Metadata, MetadataId, RefreshRequest, Version, refresh_as_leader};
+
+/// Queries get slower while small updates are late, so those do not wait behind a copy of a fragment.
+/// No job has this flow of the system's share.
+const UPDATE_CLASS: Class = Class::Query { flow: FIRST_SHARED_FLOW - 1 };
+pub(crate) const MAX_SMALL_UPDATE_BYTES: usize = 2 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum MetadataRequest {
@@ -46,6 +51,10 @@ impl Request for MetadataRequest {
     fn get_class(&self) -> Class {
         match self {
             Self::Refresh(_) | Self::FetchEpochCopy(_) | Self::FetchPublication(_) => Class::Write,
+            Self::StoreEpochCopy(piece) if piece.is_small() => UPDATE_CLASS,
+            Self::RegisterKeys(message, _) | Self::AddHolders(message) if message.is_small() => {
+                UPDATE_CLASS
+            }
             Self::StoreEpochCopy(_)
             | Self::DigestKeys(_)
             | Self::FetchNewerPublications(_)

@@ -261,7 +261,7 @@ impl<'a> QueryRun<'a> {
         let mut permit = permit.map_err(name_node)?;
         let hosts = self.hosts.clone();
         let attempt = match resumed_attempt {
-            Some(attempt) => PlannedAttempt { hosts, ..attempt },
+            Some(attempt) => self.resume_attempt(attempt, hosts),
             None => self.plan_attempt(catalog, hosts, mode, stale_index).await?,
         };
         self.check_export(&attempt.planned, mode)?;

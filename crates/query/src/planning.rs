@@ -93,7 +93,7 @@ impl QueryRun<'_> {
                 )
                 .into());
             }
-            let indexes = self.name_indexes(&planned)?;
+            let indexes = self.name_indexes(&planned, &view)?;
             return Ok(PlannedAttempt { catalog, view, hosts, planned, indexes });
         }
         Err(Error::new(
@@ -101,6 +101,16 @@ impl QueryRun<'_> {
             format!("the query needs over {MAX_PLANNING_COUNT} rounds of index builds"),
         )
         .into())
+    }
+
+    /// Names the latest epochs, because nodes keep only a few, and any epoch serves any snapshot.
+    pub(crate) fn resume_attempt(
+        &self,
+        attempt: PlannedAttempt,
+        hosts: ReplicaHosts,
+    ) -> PlannedAttempt {
+        let indexes = self.name_indexes(&attempt.planned, &attempt.view).unwrap_or(attempt.indexes);
+        PlannedAttempt { hosts, indexes, ..attempt }
     }
 
     /// A query that reads only this node's fragments must not wait for other nodes.
@@ -141,12 +151,15 @@ impl QueryRun<'_> {
         Ok(request_count > 0)
     }
 
-    fn name_indexes(&self, planned: &PlannedQuery) -> JobResult<Vec<NamedIndex>> {
-        self.metadata.name_indexes(&planned.plan.root).map_err(|missing_indexes| {
+    fn name_indexes(&self, planned: &PlannedQuery, view: &MeshView) -> JobResult<Vec<NamedIndex>> {
+        let (plan, now) = (&planned.plan.root, self.request.submission_time);
+        let mut indexes = self.metadata.name_indexes(plan).map_err(|missing_indexes| {
             // Otherwise the index was evicted, or its new build has started, since the query was planned.
             let refusal = missing_indexes.iter().find_map(|key| self.metadata.find_refusal(key));
             refusal.map_or(Failure::DISCONNECTED, Failure::from)
-        })
+        })?;
+        self.metadata.choose_guess_methods(&mut indexes, plan, view, now);
+        Ok(indexes)
     }
 }
 

@@ -11,6 +11,7 @@ mod file;
 mod generate;
 mod graph;
 mod mesh;
+mod neighbours;
 mod packing;
 mod paths;
 mod search;

@@ -53,8 +53,8 @@ pub use link_state::{LinkState, ProcessId};
 pub use memory::MemoryNetwork;
 pub use mesh::{Mesh, MeshConfig};
 pub use message::{
-    Class, FIRST_BACKGROUND_FLOW, FLOW_SEQUENCE_BITS, FLOW_SHARE_SHIFT, MAX_MESSAGE_BYTES, Message,
-    ReplyAddress, Service, get_flow_share,
+    Class, FIRST_BACKGROUND_FLOW, FIRST_SHARED_FLOW, FLOW_SEQUENCE_BITS, FLOW_SHARE_SHIFT,
+    MAX_MESSAGE_BYTES, Message, ReplyAddress, Service, get_flow_share,
 };
 pub use process_registry::{IncarnationId, IncarnationSource};
 pub use router::MIN_DETOUR_BACKLOG_BYTES;

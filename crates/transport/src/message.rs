@@ -38,7 +38,7 @@ pub const FIRST_BACKGROUND_FLOW: u64 = u64::MAX << 42;
 pub const FLOW_SEQUENCE_BITS: u32 = 26;
 
 /// A query flow below this number is in [`Share::SYSTEM`].
-const FIRST_SHARED_FLOW: u64 = 1 << 42;
+pub const FIRST_SHARED_FLOW: u64 = 1 << 42;
 /// The other flows have their share in the highest of their [`FLOW_SEQUENCE_BITS`], from this bit on.
 pub const FLOW_SHARE_SHIFT: u32 = FLOW_SEQUENCE_BITS - u8::BITS;
 

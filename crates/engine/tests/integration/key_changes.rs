@@ -18,6 +18,8 @@ struct Scenario {
     cluster: TestCluster,
     /// By table and node.
     keys: BTreeMap<(&'static str, u64), Vec<u64>>,
+    /// Each query's time window ends a day before that of the previous one, so no late row is expected.
+    query_count: u64,
     random_state: u64,
     indexed_query_count: usize,
 }
@@ -34,7 +36,8 @@ impl Scenario {
 
     async fn insert_keys(&mut self, table: &'static str, node: u64, first: u64, count: u64) {
         let statement = format!(
-            "INSERT INTO {table} SELECT i * i * i * 7919 % 1000000000039, i % 3
+            "INSERT INTO {table} SELECT i * i * i * 7919 % 1000000000039, i % 3,
+                 CASE WHEN i % 4 = 0 THEN current_date ELSE DATE '2020-01-01' END
              FROM generate_series({first}::bigint, {first} + {count} - 1) AS i"
         );
         self.cluster.run_sql(NodeId(node as u16), &statement).await.unwrap();
@@ -67,7 +70,7 @@ impl Scenario {
                 self.keys.entry((table, node)).or_default().retain(|key| key % 3 == first % 3);
             }
             9 => {
-                let statement = format!("INSERT INTO {table} VALUES (NULL, 0)");
+                let statement = format!("INSERT INTO {table} VALUES (NULL, 0, '2020-01-01')");
                 self.cluster.run_sql(NodeId(node as u16), &statement).await.unwrap();
             }
             10 => self.insert_keys(table, node, 0, 1).await,
@@ -81,20 +84,29 @@ impl Scenario {
 
     async fn check_join(&mut self, node: u64) {
         let (left, right) = (self.draw_table(), self.draw_table());
-        let [left_counts, right_counts] = [left, right].map(|table| {
-            let mut counts = BTreeMap::<u64, u64>::new();
-            let keys =
-                self.keys.iter().filter(|entry| entry.0.0 == table).flat_map(|entry| entry.1);
-            keys.for_each(|&key| *counts.entry(key).or_default() += 1);
-            counts
-        });
+        let windows = [(); 2].map(|()| self.draw_below(3) > 0);
+        self.query_count += 1;
+        let [left_rows, right_rows] =
+            [(left, windows[0]), (right, windows[1])].map(|(table, has_window)| {
+                let end = format!("DATE '2021-01-01' - {}", self.query_count);
+                format!("(SELECT key FROM {table} WHERE day < {end} OR NOT {has_window}) AS rows")
+            });
+        let [left_counts, right_counts] =
+            [(left, windows[0]), (right, windows[1])].map(|(table, has_window)| {
+                let mut counts = BTreeMap::<u64, u64>::new();
+                let keys =
+                    self.keys.iter().filter(|entry| entry.0.0 == table).flat_map(|entry| entry.1);
+                let keys = keys.filter(|&key| !has_window || key % 4 != 0);
+                keys.for_each(|&key| *counts.entry(key).or_default() += 1);
+                counts
+            });
         let expected: u64 = (left_counts.iter())
             .map(|(key, count)| count * count * right_counts.get(key).unwrap_or(&0))
             .sum();
         let query = format!(
             "SET cutwise.perturbation_seed = {};
-             SELECT sum(size * size) FROM {right}
-             JOIN (SELECT key, count(*) AS size FROM {left} GROUP BY key) AS sizes USING (key)",
+             SELECT sum(size * size) FROM {right_rows}
+             JOIN (SELECT key, count(*) AS size FROM {left_rows} GROUP BY key) AS sizes USING (key)",
             if self.draw_below(3) == 0 {
                 self.draw_below(1000).to_string()
             } else {
@@ -120,11 +132,16 @@ async fn joins_stay_exact_while_keys_change() {
     let seed = std::env::var("KEY_CHANGE_SEED").map_or(1, |seed| seed.parse().unwrap());
     let topology = Topology::generate(TopologyKind::Ring, NODE_COUNT as usize, seed).unwrap();
     let schema = TABLES
-        .map(|table| format!("CREATE TABLE {table} (key BIGINT, remainder BIGINT);"))
+        .map(|table| format!("CREATE TABLE {table} (key BIGINT, remainder BIGINT, day DATE);"))
         .concat();
     let cluster = TestCluster::start(topology, &schema, seed).await.unwrap();
-    let mut scenario =
-        Scenario { cluster, keys: BTreeMap::new(), random_state: seed, indexed_query_count: 0 };
+    let mut scenario = Scenario {
+        cluster,
+        keys: BTreeMap::new(),
+        query_count: 0,
+        random_state: seed,
+        indexed_query_count: 0,
+    };
     for node in 0..NODE_COUNT {
         for table in TABLES {
             scenario.insert_keys(table, node, node * KEYS_PER_NODE, KEYS_PER_NODE * 3 / 4).await;
@@ -135,7 +152,12 @@ async fn joins_stay_exact_while_keys_change() {
         }
     }
     sleep(Duration::from_secs(30)).await;
-    for _ in 0..80 {
+    for step in 0..80 {
+        // A long link makes the ranks ask the directory instead of their neighbours.
+        if step == 50 {
+            scenario.cluster.network.add_delay(NodeId(4), NodeId(5), Duration::from_millis(90));
+            scenario.cluster.network.add_delay(NodeId(5), NodeId(4), Duration::from_millis(90));
+        }
         scenario.change_keys().await;
         let node = scenario.draw_below(NODE_COUNT);
         scenario.check_join(node).await;

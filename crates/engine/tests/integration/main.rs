@@ -74,6 +74,7 @@ mod system_tables;
 mod time_joins;
 mod traces;
 mod transactions;
+mod unread_keys;
 mod view_barriers;
 mod voter_outages;
 mod writes;

@@ -143,8 +143,8 @@ impl QueryProgram {
             let max_pending_count = self.max_pending_count;
             let channel =
                 communicator.detach_clock().open_channel(FIRST_INDEX_CHANNEL + index_position);
-            let metadata = &executor.metadata;
-            let index = IndexUse { metadata, rank, index, index_position, max_pending_count };
+            let (metadata, plan) = (&executor.metadata, &self.root);
+            let index = IndexUse { metadata, rank, plan, index, index_position, max_pending_count };
             let synchronization =
                 index.synchronize_view(channel, central_tree, sender, proof_sender);
             (synchronization, first_view.shared(), proof)

@@ -12,15 +12,19 @@ use cutwise_runtime::Share;
 use cutwise_types::{NodeId, mix_bits};
 use tokio::time::Instant;
 
-const MIN_LIMIT: f64 = 4.0;
+/// The window has room for this many jobs a second at the time of an idle mesh, within `MIN_LIMITS`.
+const MIN_JOBS_PER_SECOND: f64 = 40.0;
+const MIN_LIMITS: (f64, f64) = (4.0, 32.0);
 /// Applies again once the window has not been full for `RESET_INTERVAL`.
 const INITIAL_LIMIT: f64 = 128.0;
 const RESET_INTERVAL: Duration = Duration::from_secs(3);
 /// Pins beside so few others show the time of an idle mesh.
 const MAX_IDLE_COUNT: usize = 8;
-/// Pins may take longer than on an idle mesh by the greater of these.
+/// Pins may take longer than on an idle mesh by the greatest of these. On lossy links, the
+/// deviation of that time decides.
 const MIN_QUEUEING_SECONDS: f64 = 0.05;
 const QUEUEING_SHARE: f64 = 1.0 / 3.0;
+const QUEUEING_DEVIATION_COUNT: f64 = 4.0;
 /// A full window whose pins take this many times their target shrinks without delay.
 const OVERLOAD_RATIO: f64 = 3.0;
 /// The weight of a new measurement.
@@ -34,6 +38,8 @@ pub(super) struct PinWindow {
     job_counts: BTreeMap<Share, usize>,
     /// The average pin times of an idle mesh and of all jobs.
     seconds: Option<(f64, f64)>,
+    /// The mean absolute deviation of the idle time.
+    deviation_seconds: f64,
     decrease_time: Instant,
     full_time: Instant,
     coordinator_times: BTreeMap<NodeId, Instant>,
@@ -46,6 +52,7 @@ impl PinWindow {
             limit: INITIAL_LIMIT,
             job_counts: BTreeMap::new(),
             seconds: None,
+            deviation_seconds: 0.0,
             decrease_time: Instant::now(),
             full_time: Instant::now(),
             coordinator_times: BTreeMap::new(),
@@ -73,9 +80,16 @@ impl PinWindow {
         let (idle_seconds, average) = self.seconds.get_or_insert((seconds, seconds));
         *average += SMOOTHING_FACTOR * (seconds - *average);
         if job_count <= MAX_IDLE_COUNT {
+            let deviation = (seconds - *idle_seconds).abs().min(*idle_seconds);
+            self.deviation_seconds += SMOOTHING_FACTOR * (deviation - self.deviation_seconds);
             *idle_seconds += SMOOTHING_FACTOR * (seconds - *idle_seconds);
         }
-        let target = *idle_seconds + MIN_QUEUEING_SECONDS.max(QUEUEING_SHARE * *idle_seconds);
+        let queueing_seconds = MIN_QUEUEING_SECONDS
+            .max(QUEUEING_SHARE * *idle_seconds)
+            .max(QUEUEING_DEVIATION_COUNT * self.deviation_seconds);
+        let target = *idle_seconds + queueing_seconds;
+        let floor = (MIN_JOBS_PER_SECOND * *idle_seconds).clamp(MIN_LIMITS.0, MIN_LIMITS.1);
+        self.limit = self.limit.max(floor);
         // By Little's law, this many jobs would take the target time.
         let ideal_limit = job_count as f64 * target / average.max(1e-6);
         if *average <= target {
@@ -90,7 +104,7 @@ impl PinWindow {
                 false if self.decrease_time.elapsed() >= time => self.limit / 2.0,
                 false => return,
             };
-            self.limit = ideal_limit.clamp(min_limit, self.limit).max(MIN_LIMIT);
+            self.limit = ideal_limit.clamp(min_limit, self.limit).max(floor);
             self.decrease_time = Instant::now();
         }
     }
@@ -164,6 +178,19 @@ mod tests {
             assert!(seconds <= 1.5 * idle_seconds, "{seconds} s");
             assert!(window.limit * job_seconds >= 0.9 * idle_seconds, "{} jobs", window.limit);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn random_delays_do_not_shrink_the_window() {
+        let mut window = PinWindow::new(0);
+        // A lost packet delays most pins on a large mesh, whatever the load.
+        let draw_time = |index| Duration::from_millis(400 + mix_bits(index) % 4 * 250);
+        (0..40).for_each(|index| window.record_pin_time(draw_time(index), 1));
+        for index in 40..400 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            window.record_pin_time(draw_time(index) + Duration::from_millis(300), 100);
+        }
+        assert!(window.limit >= 100.0, "{} jobs", window.limit);
     }
 
     #[tokio::test(start_paused = true)]
