@@ -21,7 +21,7 @@ use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::loss_warnings::{list_scanned_homes, track_incomplete_homes};
 use crate::settings::{
     APPLICATION_NAME, CONTENT_CACHE, FORCE_REPLANNING, FORCE_RESUMPTION, FORCE_STREAMING,
-    MAX_QUERY_TIME, PLAN_CACHE, QUERY_SHARING, UNAVAILABLE_TIMEOUT,
+    MAX_QUERY_TIME, PLAN_CACHE, QUERY_SHARING, SKIP_UNREAD_WRITES, UNAVAILABLE_TIMEOUT,
 };
 use crate::{ResultSet, Session, StatementResult, TransactionStatus};
 
@@ -132,7 +132,7 @@ impl Session {
         self.add_loss_warning(&homes, &incomplete_homes);
         let sharing_scope = self.find_sharing_scope(&tables).filter(|_| !records_reads);
         let mut request = QueryRequest { sharing_scope, ..self.build_request(plan).await? };
-        request.options.narrows_fences = true;
+        request.options.narrows_fences = request.options.skips_unread_writes;
         (request.options.summarizes_rows, request.options.export) = (records_reads, export);
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
         let (bound, view_names) = (request.catalog.clone(), request.view_names.clone());
@@ -331,6 +331,7 @@ impl Session {
             forces_resumption: settings.has_value(FORCE_RESUMPTION, "on"),
             forces_streaming: settings.has_value(FORCE_STREAMING, "on"),
             summarizes_rows: false,
+            skips_unread_writes: settings.has_value(SKIP_UNREAD_WRITES, "on"),
             narrows_fences: false,
             snapshot,
             export: None,

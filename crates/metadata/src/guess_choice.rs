@@ -99,12 +99,13 @@ impl KeyHistory {
 
 impl Metadata {
     /// Adapts `indexes` to the times that `plan` reads, and to the mesh. `now` is in microseconds.
+    /// Without it, the plan counts as reading the new rows.
     pub fn choose_guess_methods(
         &self,
         indexes: &mut [NamedIndex],
         plan: &Plan,
         view: &MeshView,
-        now: i64,
+        now: Option<i64>,
     ) {
         let topology = self.node.mesh.get_topology();
         let prefers_directory = || {
@@ -117,7 +118,7 @@ impl Metadata {
         for index in indexes {
             let entry = self.entries.lock().get(&index.definition.compute_id()).cloned();
             let Some(entry) = entry else { continue };
-            if entry.history.excludes_new_rows(index, plan, now) {
+            if now.is_some_and(|now| entry.history.excludes_new_rows(index, plan, now)) {
                 (index.guess_method, index.is_speculative) = (GuessMethod::Epoch, true);
             } else if entry.history.choose_hop_count() > 0
                 && may_have_directory(&entry)

@@ -82,6 +82,8 @@ pub struct QueryOptions {
     pub forces_resumption: bool,
     /// Whether to fill [`QueryOutput::row_summaries`].
     pub summarizes_rows: bool,
+    /// Whether ranks may leave out the new keys of rows that the plan cannot read.
+    pub skips_unread_writes: bool,
     /// Whether the fences delay only the writes that can change this plan's result. It must be false
     /// if anything else reads the snapshot.
     pub narrows_fences: bool,
@@ -103,6 +105,7 @@ impl Default for QueryOptions {
             forces_streaming: false,
             forces_resumption: false,
             summarizes_rows: false,
+            skips_unread_writes: true,
             narrows_fences: false,
             snapshot: None,
             export: None,

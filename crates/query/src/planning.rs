@@ -152,7 +152,8 @@ impl QueryRun<'_> {
     }
 
     fn name_indexes(&self, planned: &PlannedQuery, view: &MeshView) -> JobResult<Vec<NamedIndex>> {
-        let (plan, now) = (&planned.plan.root, self.request.submission_time);
+        let (plan, request) = (&planned.plan.root, self.request);
+        let now = request.options.skips_unread_writes.then_some(request.submission_time);
         let mut indexes = self.metadata.name_indexes(plan).map_err(|missing_indexes| {
             // Otherwise the index was evicted, or its new build has started, since the query was planned.
             let refusal = missing_indexes.iter().find_map(|key| self.metadata.find_refusal(key));

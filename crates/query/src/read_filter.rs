@@ -19,17 +19,8 @@ type Condition = Option<Vec<Conjunction>>;
 pub(crate) fn derive_read_filter<'a>(plans: impl IntoIterator<Item = &'a Plan>) -> ReadFilter {
     let mut conditions: BTreeMap<TableId, Vec<Condition>> = BTreeMap::new();
     for plan in plans {
-        let mut predicates: Vec<(&Scan, &Expr)> = Vec::new();
-        plan.visit_operators(&mut |operator| {
-            if let Plan::Filter { input, predicate } = operator
-                && let Some(scan) = find_filtered_scan(input)
-            {
-                predicates.push((scan, predicate));
-            }
-        });
-        for scan in plan.list_scans() {
-            let own_predicates = predicates.iter().filter(|(other, _)| std::ptr::eq(*other, scan));
-            let operands = own_predicates.map(|(_, predicate)| convert_predicate(scan, predicate));
+        for (scan, predicates) in plan.list_filtered_scans() {
+            let operands = predicates.iter().map(|predicate| convert_predicate(scan, predicate));
             conditions.entry(scan.table).or_default().push(intersect_conditions(operands));
         }
     }
@@ -37,15 +28,6 @@ pub(crate) fn derive_read_filter<'a>(plans: impl IntoIterator<Item = &'a Plan>) 
         Some((table, unite_conditions(conditions, MAX_TABLE_COMPARISON_COUNT)?))
     });
     ReadFilter { tables: tables.collect() }
-}
-
-/// Returns the scan from which each row of `plan` comes by itself. A column keeps its id on the way.
-fn find_filtered_scan(plan: &Plan) -> Option<&Scan> {
-    match plan {
-        Plan::Scan(scan) => Some(scan),
-        Plan::Filter { input, .. } => find_filtered_scan(input),
-        _ => None,
-    }
 }
 
 fn convert_predicate(scan: &Scan, predicate: &Expr) -> Condition {
