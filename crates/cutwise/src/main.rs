@@ -25,6 +25,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: cutwise_types::CachingAllocator = cutwise_types::CachingAllocator;
+
 /// A distributed SQL engine for narrow, fixed meshes.
 #[derive(Parser)]
 #[command(name = "cutwise", version)]

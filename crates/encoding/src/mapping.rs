@@ -89,7 +89,7 @@ impl IntegerMapping {
             ColumnData::Float(map_slice(&integers, convert))
         }
         match self {
-            Self::Boolean => ColumnData::Boolean(integers.iter().map(|&bit| bit != 0).collect()),
+            Self::Boolean => ColumnData::Boolean(map_slice(&integers, |bit| bit != 0)),
             Self::Integer => ColumnData::Integer(integers),
             Self::Decimal { scale } => ColumnData::Decimal { scale, mantissas: integers },
             Self::DecimalDouble { scale } => {

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use cutwise_types::simd::{map_pairs, test_any};
+use cutwise_types::simd::{count_set_flags, has_set_flag, map_pairs, take_indexes, test_any};
 use cutwise_types::{Batch, Column, ColumnData, Error, Numeric, Result, Value, find_set_indexes};
 
 use crate::memoize::{MIN_ROW_COUNT, RUN_COST, estimate_cost, evaluate_distinct};
@@ -121,7 +121,7 @@ impl Rows<'_> {
     fn restrict_to<'b>(&'b self, positions: &'b [u32]) -> Rows<'b> {
         let selection = match self.selection.as_deref() {
             selection if positions.len() == self.row_count => selection.map(Cow::Borrowed),
-            Some(selection) => Some(Cow::Owned(compose_indexes(selection, positions))),
+            Some(selection) => Some(Cow::Owned(take_indexes(selection, positions))),
             None => Some(Cow::Borrowed(positions)),
         };
         Rows {
@@ -261,20 +261,20 @@ impl Rows<'_> {
         /// Below one surviving row in this many, gathering the survivors is cheaper than
         /// evaluating the next conjunct on every row.
         const GATHER_RATIO: usize = 4;
-        let mut mask = vec![true; self.row_count];
-        for (index, conjunct) in conjuncts.iter().enumerate() {
-            if index > 0
-                && mask.iter().filter(|&&is_set| is_set).count() * GATHER_RATIO < self.row_count
-            {
+        let Some(first) = conjuncts.first() else {
+            return Ok((0..self.row_count as u32).collect());
+        };
+        let first_result = self.evaluate(first)?;
+        let mut mask = first_result.find_equal(true, self.row_count);
+        for (index, conjunct) in conjuncts.iter().enumerate().skip(1) {
+            if count_set_flags(&mask) * GATHER_RATIO < self.row_count {
                 let positions = find_set_indexes(&mask);
                 let selected = self.restrict_to(&positions).select_rows(&conjuncts[index..])?;
-                return Ok(compose_indexes(&positions, &selected));
+                return Ok(take_indexes(&positions, &selected));
             }
             let result = self.evaluate_where(conjunct, &mask)?;
-            for (is_set, is_true) in mask.iter_mut().zip(&*result.find_equal(true, self.row_count))
-            {
-                *is_set &= is_true;
-            }
+            let is_true = result.find_equal(true, self.row_count);
+            mask = map_pairs(&mask, &is_true, |is_set, is_true| is_set & is_true).into();
         }
         Ok(find_set_indexes(&mask))
     }
@@ -330,7 +330,7 @@ impl Rows<'_> {
             );
             self.evaluate_branch(result, &is_selected, &mut output)?;
             is_undecided = map_pairs(&is_undecided, &is_selected, |left, right| left ^ right);
-            if !is_undecided.contains(&true) {
+            if !has_set_flag(&is_undecided) {
                 break;
             }
         }
@@ -346,7 +346,7 @@ impl Rows<'_> {
         if expr.as_call().is_some() {
             let positions = find_set_indexes(is_selected);
             output.add_branch(&positions, self.restrict_to(&positions).evaluate(expr)?);
-        } else if is_selected.contains(&true) {
+        } else if has_set_flag(is_selected) {
             output.add_full_branch(is_selected, self.evaluate(expr)?);
         }
         Ok(())
@@ -367,14 +367,10 @@ impl Rows<'_> {
             let result = self.restrict_to(&remaining).evaluate(argument)?;
             let null_indexes = find_nulls(&result, remaining.len());
             output.add_branch(&remaining, result);
-            remaining = compose_indexes(&remaining, &null_indexes);
+            remaining = take_indexes(&remaining, &null_indexes);
         }
         Ok(output.merge_branches())
     }
-}
-
-fn compose_indexes(outer: &[u32], inner: &[u32]) -> Vec<u32> {
-    inner.iter().map(|&index| outer[index as usize]).collect()
 }
 
 /// Interleaves the results that branches computed for subsets of the rows.

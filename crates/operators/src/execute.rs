@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Combine, Plan, Recursive};
 use cutwise_expression::{Expr, Field, evaluate_predicate};
-use cutwise_types::{Batch, Error, Result};
+use cutwise_types::{Batch, BlockCacheScope, Error, Result};
 
-use crate::aggregate::{Aggregation, Aggregator, stream_aggregate, stream_first_groups};
+use crate::aggregate::{
+    Aggregation, Aggregator, create_count_filter, stream_aggregate, stream_first_groups,
+};
 use crate::collector::collect_rows;
 use crate::join::{stream_cyclic_join, stream_join};
 use crate::relation::get_column_ids;
@@ -18,11 +20,10 @@ use crate::runtime_filter::{KeySelection, RuntimeFilter, find_source_column, tra
 use crate::scan::ScanPipeline;
 use crate::sort::stream_sort;
 use crate::stream::{
-    Flow, Input, Sink, emit_batch, emit_chunks, emit_long_chunks, evaluate_in_slices, slice_stream,
-    try_continue,
+    Flow, Input, Sink, emit_batch, emit_chunks, evaluate_in_slices, slice_stream, try_continue,
 };
 use crate::unnest::stream_unnest;
-use crate::window::stream_window;
+use crate::window::{Selection, stream_window};
 use crate::{LocalContext, Relation, RowSet};
 
 /// Runs a subtree without `Exchange`, `Lookup` or `Marginals`, whose root is active on the rank.
@@ -155,10 +156,16 @@ fn run_operator(
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
     context.check_cancellation()?;
+    let _block_cache = BlockCacheScope::open();
     if !matches!(inputs, [Input::Computed(_)])
         && let Some(pipeline) = ScanPipeline::from_plan(plan, context)
     {
         return pipeline.stream(context, filters, sink);
+    }
+    if matches!(inputs, [Input::Plan(_)])
+        && let Some((window, selection)) = Selection::find_window(plan)
+    {
+        return stream_window(window, Input::Plan(&window.input), Some(&selection), context, sink);
     }
     match plan {
         Plan::Values { fields, rows } => emit_batch(Batch::from_rows(fields.len(), rows), sink),
@@ -262,15 +269,11 @@ fn stream_filter(
         rows if rows.len() == chunk.row_count => sink(chunk),
         rows => emit_batch(chunk.take(&rows), sink),
     };
-    match input {
-        Input::Plan(Plan::Window(window)) => {
-            let input = Input::Plan(&window.input);
-            stream_window(window, input, Some(predicate), context, &mut |rows| {
-                emit_long_chunks(rows, context, &mut filter_chunk)
-            })
-        }
-        _ => input.stream_long_chunks(context, filters, &mut filter_chunk),
+    let mut filters = filters.to_vec();
+    if let Input::Plan(Plan::Aggregate(aggregate)) = input {
+        filters.extend(create_count_filter(aggregate, predicate));
     }
+    input.stream_long_chunks(context, &filters, &mut filter_chunk)
 }
 
 fn stream_recursive(

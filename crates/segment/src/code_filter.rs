@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cutwise_encoding::IntegerMapping;
-use cutwise_types::simd::{extend_with_pairs, gather_clamped, map_slice};
+use cutwise_types::simd::extend_with_pairs;
 use cutwise_types::{Column, ColumnData, Error, Result, find_set_indexes};
 use roaring::RoaringBitmap;
 
@@ -36,8 +36,8 @@ enum Entries<'a> {
 /// The codes that satisfy a condition. It serves every segment with the same dictionary.
 pub struct CodeFilter {
     dictionary: DictionaryId,
-    /// One or zero for each code. Vector instructions cannot gather bytes.
-    is_selected: Vec<u32>,
+    /// One for each code.
+    is_selected: Vec<bool>,
     selected_codes: Vec<u32>,
     selects_nulls: bool,
 }
@@ -120,9 +120,9 @@ impl CodedColumn<'_> {
             return Ok(None);
         }
         let null = Arc::new(Column::new(entries.data.take(&[0]), Some(vec![true])));
-        let mut is_selected = vec![0; entries.len()];
+        let mut is_selected = vec![false; entries.len()];
         Ok(select_values(entries).zip(select_values(null)).map(|(selected_codes, null_rows)| {
-            selected_codes.iter().for_each(|&code| is_selected[code as usize] = 1);
+            selected_codes.iter().for_each(|&code| is_selected[code as usize] = true);
             CodeFilter {
                 dictionary: self.get_dictionary_id(),
                 is_selected,
@@ -166,14 +166,7 @@ impl CodedColumn<'_> {
                     value.wrapping_sub(start) as u64 <= span
                 })?
             }
-            _ => {
-                let to_code = move |value: i64| value.wrapping_sub(first_integer) as u32;
-                let codes = unpack_integers(block.packing, &block.bytes, block.row_count, to_code)?;
-                map_slice(
-                    &gather_clamped(&filter.is_selected, &codes, |code| code as usize),
-                    |flag| flag != 0,
-                )
-            }
+            _ => block.look_up_rows(None, &filter.is_selected, first_integer)?,
         };
         if let Some(nulls) = &block.nulls {
             let (code_flags, selects_nulls) = (std::mem::take(&mut flags), filter.selects_nulls);
@@ -181,11 +174,7 @@ impl CodedColumn<'_> {
                 if is_null { selects_nulls } else { flag }
             });
         }
-        Ok(if filter.is_selective() {
-            find_sparse_indexes(&flags)
-        } else {
-            find_set_indexes(&flags)
-        })
+        Ok(find_set_indexes(&flags))
     }
 }
 
@@ -194,22 +183,4 @@ impl CodeFilter {
     fn is_selective(&self) -> bool {
         !self.selects_nulls && 128 * self.selected_codes.len() <= self.is_selected.len()
     }
-}
-
-/// As [`find_set_indexes`], and faster if most groups of 32 flags have none set.
-fn find_sparse_indexes(flags: &[bool]) -> Vec<u32> {
-    const GROUP_LENGTH: usize = 32;
-    let (groups, remainder) = flags.as_chunks::<GROUP_LENGTH>();
-    let mut indexes = Vec::new();
-    let mut append_indexes = |group_index: usize, group: &[bool]| {
-        let rows = ((group_index * GROUP_LENGTH) as u32..).zip(group);
-        indexes.extend(rows.filter(|(_, flag)| **flag).map(|(row, _)| row));
-    };
-    for (index, group) in
-        groups.iter().enumerate().filter(|(_, group)| **group != [false; GROUP_LENGTH])
-    {
-        append_indexes(index, group);
-    }
-    append_indexes(groups.len(), remainder);
-    indexes
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_encoding::{IntegerMapping, LazyTexts, decode_batch};
-use cutwise_types::simd::map_slice;
+use cutwise_types::simd::{map_indexed, map_slice};
 use cutwise_types::{Column, ColumnData, Error, Result, Value};
 
 use crate::layout::{BlockLayout, ColumnFormat, ColumnLayout, Dictionary};
@@ -198,10 +198,7 @@ impl<'a> ColumnReader<'a> {
                 mapping.restore_values(block.unpack_rows(offsets, |value| value)?)
             }
             (ColumnFormat::IntegerDictionary(mapping, _), Some(Dictionary::Integers(entries))) => {
-                let entries = entries.as_slice();
-                let last_index = entries.len().checked_sub(1).ok_or_else(create_format_error)?;
-                let get_entry = move |index| entries[(index as usize).min(last_index)];
-                mapping.restore_values(block.unpack_rows(offsets, get_entry)?)
+                mapping.restore_values(block.look_up_rows(offsets, entries, 0)?)
             }
             (_, Some(Dictionary::Texts(texts))) if !texts.is_empty() => {
                 let last_code = texts.len() as u32 - 1;
@@ -210,12 +207,7 @@ impl<'a> ColumnReader<'a> {
                 ColumnData::Text { dictionary: texts.clone(), codes }
             }
             (_, Some(Dictionary::Ids { ids, first_index })) => {
-                let (ids, first_index) = (ids.as_slice(), *first_index);
-                let last_index = ids.len().checked_sub(1).ok_or_else(create_format_error)?;
-                let get_id = move |index: i64| {
-                    i64::from(ids[(index.wrapping_sub(first_index) as usize).min(last_index)])
-                };
-                ColumnData::Integer(block.unpack_rows(offsets, get_id)?)
+                ColumnData::Integer(block.look_up_rows(offsets, ids, *first_index)?)
             }
             (_, &Some(Dictionary::ConsecutiveIds { last_id, first_index })) => {
                 let get_id = move |index: i64| {
@@ -224,10 +216,7 @@ impl<'a> ColumnReader<'a> {
                 ColumnData::Integer(block.unpack_rows(offsets, get_id)?)
             }
             (_, Some(Dictionary::CommonTexts { texts, codes })) => {
-                let codes = codes.as_slice();
-                let last_index = codes.len().checked_sub(1).ok_or_else(create_format_error)?;
-                let get_code = move |index| codes[(index as usize).min(last_index)];
-                let codes = block.unpack_rows(offsets, get_code)?;
+                let codes = block.look_up_rows(offsets, codes, 0)?;
                 ColumnData::Text { dictionary: texts.clone(), codes }
             }
             _ => return Err(create_format_error()),
@@ -258,6 +247,20 @@ pub(crate) struct PackedBlock {
 }
 
 impl PackedBlock {
+    /// Returns each row's entry of `table`, whose first is that of the integer `first_index`.
+    pub fn look_up_rows<T: Copy + Into<U>, U>(
+        &self,
+        offsets: Option<&[u32]>,
+        table: &[T],
+        first_index: i64,
+    ) -> Result<Vec<U>> {
+        let last_index = table.len().checked_sub(1).ok_or_else(create_format_error)? as u32;
+        let get_index = move |index: i64| (index.wrapping_sub(first_index) as u32).min(last_index);
+        let indexes = self.unpack_rows(offsets, get_index)?;
+        // SAFETY: no index exceeds `last_index`.
+        Ok(map_indexed(&indexes, |_, index| (*unsafe { table.get_unchecked(index) }).into()))
+    }
+
     #[inline]
     fn unpack_rows<T: Copy>(
         &self,
@@ -304,8 +307,12 @@ impl BlockLayout {
 }
 
 pub(crate) fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {
-    let expand_byte = |byte: u8| std::array::from_fn::<_, 8, _>(|index| byte >> index & 1 == 1);
-    let mut flags = map_slice(bitmap, expand_byte).into_flattened();
+    // The product repeats a byte eight times, and the mask keeps another bit of each copy.
+    let expand_byte = |byte: u8| {
+        let bits = (u64::from(byte) * 0x0101_0101_0101_0101) & 0x8040_2010_0804_0201;
+        bits.to_le_bytes()
+    };
+    let mut flags = map_slice(map_slice(bitmap, expand_byte).as_flattened(), |bit| bit != 0);
     flags.truncate(bit_count);
     flags
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::simd::{map_pairs, map_slice, take_indexes};
+use crate::simd::{count_set_flags, has_set_flag, map_pairs, map_slice, take_indexes};
 use crate::{ArrayDictionary, Interval, Numeric, Text, Value, find_set_indexes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,7 +98,7 @@ impl ColumnData {
 impl Column {
     /// Drops `nulls` if it marks no row.
     pub fn new(data: ColumnData, nulls: Option<Vec<bool>>) -> Self {
-        Self { data, nulls: nulls.filter(|nulls| nulls.contains(&true)) }
+        Self { data, nulls: nulls.filter(|nulls| has_set_flag(nulls)) }
     }
 
     /// A column of any type in which every row is NULL.
@@ -134,7 +134,7 @@ impl Column {
     }
 
     pub fn count_nulls(&self) -> usize {
-        self.nulls.iter().flatten().filter(|&&is_null| is_null).count()
+        self.nulls.as_deref().map_or(0, count_set_flags)
     }
 
     #[inline]

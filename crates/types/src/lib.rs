@@ -2,6 +2,7 @@
 
 mod array_dictionary;
 mod batch;
+mod block_cache;
 pub mod calendar;
 mod column;
 mod column_builder;
@@ -29,6 +30,7 @@ mod value;
 
 pub use array_dictionary::ArrayDictionary;
 pub use batch::Batch;
+pub use block_cache::{BlockCacheScope, CachingAllocator};
 pub use column::{Column, ColumnData, NULL_INDEX};
 pub use compare::{canonicalize_float, compare_floats, compare_rows, compare_texts};
 pub use data_type::DataType;

@@ -67,27 +67,154 @@ define_vectorized! {
         }
         state
     }
+}
 
-    /// Returns the indexes at which `mask` is true, in ascending order, without branching on it.
-    pub fn find_set_indexes(mask: &[bool]) -> Vec<u32> {
-        let set_count = fold_slice(mask, 0, |count, is_set| count + u32::from(is_set));
-        let mut indexes = vec![0; set_count as usize + 8];
-        let (groups, remainder) = mask.as_chunks::<8>();
-        let last_group = std::array::from_fn(|index| remainder.get(index) == Some(&true));
-        let mut count = 0;
-        for group_index in 0..groups.len() + 1 {
-            let flags = groups.get(group_index).unwrap_or(&last_group).map(u8::from);
-            // The product moves the lowest bit of each byte into the top byte.
-            let bits = u64::from_le_bytes(flags).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-            let offsets = &SET_BIT_INDEXES[bits as usize];
-            for (index, offset) in indexes[count..count + 8].iter_mut().zip(offsets) {
-                *index = 8 * group_index as u32 + offset;
+pub fn count_set_flags(mask: &[bool]) -> usize {
+    /// The count of this many flags fits a byte, so each lane of a vector adds one flag.
+    const PART_LENGTH: usize = 128;
+    run_vectorized(
+        #[inline(always)]
+        || {
+            let ((parts, remainder), mut count) = (mask.as_chunks::<PART_LENGTH>(), 0);
+            for part in parts {
+                count += usize::from(part.iter().fold(0u8, |sum, &flag| sum + u8::from(flag)));
             }
-            count += bits.count_ones() as usize;
-        }
-        indexes.truncate(count);
-        indexes
+            count + remainder.iter().filter(|&&flag| flag).count()
+        },
+    )
+}
+
+/// As `mask.contains(&true)`, which tests one flag at a time.
+pub fn has_set_flag(mask: &[bool]) -> bool {
+    mask.chunks(1024).any(|part| test_any(part, |flag| flag))
+}
+
+/// Returns the indexes at which `mask` is true, in ascending order.
+pub fn find_set_indexes(mask: &[bool]) -> Vec<u32> {
+    let set_count = count_set_flags(mask);
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("popcnt") {
+        // SAFETY: the processor has the features, and `set_count` is that of `mask`.
+        return unsafe { compress_indexes(mask, set_count) };
     }
+    look_up_indexes(mask, set_count)
+}
+
+/// Skips the groups of 64 flags that have none set, if that is most of them.
+fn look_up_indexes(mask: &[bool], set_count: usize) -> Vec<u32> {
+    let (mut indexes, mut count) = (vec![0; set_count + 8], 0);
+    let ((groups, remainder), is_sparse) = (mask.as_chunks::<64>(), 128 * set_count < mask.len());
+    let last_group = std::array::from_fn(|index| remainder.get(index) == Some(&true));
+    run_vectorized(
+        #[inline(always)]
+        || {
+            for (group, start) in groups.iter().chain([&last_group]).zip((0u32..).step_by(64)) {
+                if is_sparse && *group == [false; 64] {
+                    continue;
+                }
+                for (flags, start) in group.as_chunks::<8>().0.iter().zip((start..).step_by(8)) {
+                    // The product moves the lowest bit of each byte into the top byte.
+                    let word = u64::from_le_bytes(flags.map(u8::from));
+                    let bits = word.wrapping_mul(0x0102_0408_1020_4080) >> 56;
+                    let offsets = SET_BIT_INDEXES[bits as usize].map(|offset| start + offset);
+                    indexes[count..count + 8].copy_from_slice(&offsets);
+                    count += bits.count_ones() as usize;
+                }
+            }
+        },
+    );
+    indexes.truncate(count);
+    indexes
+}
+
+/// # Safety
+///
+/// `mask` has `set_count` set flags.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f,avx512bw,popcnt")]
+unsafe fn compress_indexes(mask: &[bool], set_count: usize) -> Vec<u32> {
+    use std::arch::x86_64::*;
+    let (mut indexes, mut count) = (Vec::<u32>::with_capacity(set_count + 16), 0);
+    let mut rows = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+    let is_sparse = 256 * set_count < mask.len();
+    for group in mask.chunks(64) {
+        // SAFETY: the load reads only the bytes of `group`.
+        let flags = unsafe {
+            _mm512_maskz_loadu_epi8(u64::MAX >> (64 - group.len()), group.as_ptr().cast())
+        };
+        let bits = _mm512_test_epi8_mask(flags, flags);
+        if is_sparse && bits == 0 {
+            rows = _mm512_add_epi32(rows, _mm512_set1_epi32(64));
+            continue;
+        }
+        for shift in [0, 16, 32, 48] {
+            let selected = _mm512_mask_compress_epi32(rows, (bits >> shift) as u16, rows);
+            // SAFETY: `count` is at most `set_count`, so the capacity covers 16 further indexes.
+            unsafe { _mm512_storeu_si512(indexes.as_mut_ptr().add(count).cast(), selected) };
+            count += ((bits >> shift) as u16).count_ones() as usize;
+            rows = _mm512_add_epi32(rows, _mm512_set1_epi32(16));
+        }
+    }
+    // SAFETY: the stores initialized the first `count` indexes.
+    unsafe { indexes.set_len(count) };
+    indexes
+}
+
+/// Appends `access(row, indexes[row])` for each row. Use it if `access` reads or updates a table.
+///
+/// Scalar loads are faster than vector gathers. A virtual machine often may not run a load before the
+/// addresses of all earlier stores are known, so this loads eight indexes before it uses the first.
+#[inline(always)]
+pub fn extend_indexed<U>(
+    output: &mut Vec<U>,
+    indexes: &[u32],
+    mut access: impl FnMut(usize, usize) -> U,
+) {
+    output.reserve(indexes.len());
+    let (groups, remainder) = indexes.as_chunks::<8>();
+    let (slots, last_slots) = output.spare_capacity_mut()[..indexes.len()].as_chunks_mut::<8>();
+    for (group_index, (slots, group)) in slots.iter_mut().zip(groups).enumerate() {
+        // SAFETY: a reference is valid to read. The compiler does not delay a volatile load.
+        let group: [u32; 8] =
+            std::array::from_fn(|offset| unsafe { std::ptr::read_volatile(&group[offset]) });
+        macro_rules! access_rows {
+            ($($offset:literal)*) => {
+                $(slots[$offset].write(access(8 * group_index + $offset, group[$offset] as usize));)*
+            };
+        }
+        access_rows!(0 1 2 3 4 5 6 7);
+    }
+    for ((slot, &index), row) in last_slots.iter_mut().zip(remainder).zip(8 * groups.len()..) {
+        slot.write(access(row, index as usize));
+    }
+    // SAFETY: the loops initialized a slot for each index.
+    unsafe { output.set_len(output.len() + indexes.len()) };
+}
+
+/// See [`extend_indexed`].
+#[inline(always)]
+pub fn map_indexed<U>(indexes: &[u32], access: impl FnMut(usize, usize) -> U) -> Vec<U> {
+    let mut output = Vec::new();
+    extend_indexed(&mut output, indexes, access);
+    output
+}
+
+/// Stores each of `values` at its entry of `indexes` in `table`, and returns what it replaces.
+pub fn swap_indexes<T: Copy>(table: &mut [T], indexes: &[u32], values: &[T]) -> Vec<T> {
+    assert_eq!(indexes.len(), values.len(), "each index needs one value");
+    check_indexes(indexes, table.len());
+    // SAFETY: the assertions cover every row and index.
+    map_indexed(indexes, |row, index| unsafe {
+        std::mem::replace(table.get_unchecked_mut(index), *values.get_unchecked(row))
+    })
+}
+
+fn check_indexes(indexes: &[u32], length: usize) {
+    let last_index = fold_slice(indexes, 0, u32::max) as usize;
+    assert!(
+        indexes.is_empty() || last_index < length,
+        "index {last_index} exceeds {length} values"
+    );
 }
 
 /// The indexes of the set bits of each byte, followed by arbitrary values.
@@ -158,14 +285,9 @@ pub fn take_indexes<T: Clone>(values: &[T], indexes: &[u32]) -> Vec<T> {
         }
         return output;
     }
-    let last_index = fold_slice(indexes, 0, u32::max) as usize;
-    assert!(
-        count == 0 || last_index < values.len(),
-        "index {last_index} exceeds {} values",
-        values.len()
-    );
-    // SAFETY: the assertion covers every index. This loop is faster than vector gathers.
-    indexes.iter().map(|&index| unsafe { values.get_unchecked(index as usize) }.clone()).collect()
+    check_indexes(indexes, values.len());
+    // SAFETY: the check covers every index.
+    map_indexed(indexes, |_, index| unsafe { values.get_unchecked(index) }.clone())
 }
 
 /// Starts loading `values[index]` into the cache. `index` may be out of bounds.
@@ -213,14 +335,28 @@ mod tests {
     }
 
     #[test]
-    fn set_indexes_match_every_short_mask() {
-        for length in 0..12 {
-            for bits in 0..1u32 << length {
-                let mask: Vec<bool> = (0..length).map(|index| bits >> index & 1 == 1).collect();
-                let expected: Vec<u32> =
-                    (0..length).filter(|&index| mask[index as usize]).collect();
+    fn set_indexes_match_masks_of_every_length_and_density() {
+        for length in (0..140).chain([1000, 4096, 5001]) {
+            for period in [1, 2, 7, 300, u64::MAX] {
+                let is_set = |index: &u32| {
+                    crate::mix_bits((length + index + 1).into()).is_multiple_of(period)
+                };
+                let mask = Vec::from_iter((0..length).map(|index| is_set(&index)));
+                let expected = Vec::from_iter((0..length).filter(is_set));
                 assert_eq!(find_set_indexes(&mask), expected);
+                assert_eq!(look_up_indexes(&mask, expected.len()), expected);
+                assert_eq!(count_set_flags(&mask), expected.len());
+                assert_eq!(has_set_flag(&mask), !expected.is_empty());
             }
         }
+    }
+
+    #[test]
+    fn a_swap_returns_the_previous_value_of_a_repeated_index() {
+        let (mut table, values) = ([0; 3], Vec::from_iter(1..=20));
+        let indexes = Vec::from_iter((0..20).map(|row| row % 3));
+        let expected = map_slice(&values, |value: i32| (value - 3).max(0));
+        assert_eq!(swap_indexes(&mut table, &indexes, &values), expected);
+        assert_eq!(table, [19, 20, 18]);
     }
 }

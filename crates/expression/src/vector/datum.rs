@@ -65,12 +65,11 @@ impl Datum {
         };
         match (&column.data, &column.nulls) {
             (ColumnData::Boolean(values), None) if expected => values.into(),
-            (ColumnData::Boolean(values), None) => values.iter().map(|value| !value).collect(),
-            (ColumnData::Boolean(values), Some(nulls)) => values
-                .iter()
-                .zip(nulls)
-                .map(|(&value, is_null)| (value == expected) & !is_null)
-                .collect(),
+            (ColumnData::Boolean(values), None) => map_slice(values, |value| !value).into(),
+            (ColumnData::Boolean(values), Some(nulls)) => {
+                map_pairs(values, nulls, move |value, is_null| (value == expected) & !is_null)
+                    .into()
+            }
             _ => column.iter().map(|value| value == Value::Boolean(expected)).collect(),
         }
     }
@@ -212,9 +211,13 @@ pub(super) fn align_decimals<'a>(
         Some(match mantissas {
             _ if factor == 1 => mantissas,
             Primitives::Scalar(mantissa) => Primitives::Scalar(mantissa.checked_mul(factor)?),
-            Primitives::Vector(mantissas) => Primitives::Vector(
-                map_checked(&mantissas, |mantissa| mantissa.overflowing_mul(factor))?.into(),
-            ),
+            Primitives::Vector(mantissas) => {
+                let limit = (i64::MAX / factor) as u64;
+                let multiply = move |mantissa: i64| {
+                    (mantissa.wrapping_mul(factor), mantissa.unsigned_abs() > limit)
+                };
+                Primitives::Vector(map_checked(&mantissas, multiply)?.into())
+            }
         })
     };
     Some((rescale(left)?, rescale(right)?, common_scale))

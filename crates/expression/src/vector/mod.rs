@@ -20,7 +20,7 @@ mod text;
 use std::cmp::Ordering;
 
 use cutwise_types::calendar::Infinity;
-use cutwise_types::simd::test_any;
+use cutwise_types::simd::{map_slice, test_any};
 use cutwise_types::{Column, ColumnData, DataType, NULL_INDEX, Result, Value, find_set_indexes};
 
 pub use self::datum::Datum;
@@ -130,7 +130,7 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
         (IsNull | IsNotNull, [input]) => {
             let is_negated = call.function == IsNotNull;
             let values = match input.get_nulls(row_count) {
-                Some(nulls) => nulls.iter().map(|&is_null| is_null != is_negated).collect(),
+                Some(nulls) => map_slice(&nulls, move |is_null| is_null != is_negated),
                 None => vec![is_negated; row_count],
             };
             return Some(ColumnData::Boolean(values).into());

@@ -13,6 +13,7 @@ mod ordered;
 mod row_mask;
 mod selection;
 mod shared;
+mod single_rows;
 mod states;
 mod sum;
 mod sum_evaluator;
@@ -29,6 +30,7 @@ pub(crate) use limbs::extract_limb;
 pub(crate) use list::ListFold;
 pub(crate) use ordered::{GroupFold, is_percentile, list_inputs};
 pub(crate) use row_mask::{is_cheap_and_total, mask_failing_rows};
+pub(crate) use single_rows::{create_count_filter, excludes_single_rows};
 pub(crate) use states::GroupStates;
 pub(crate) use words::AlignedWords;
 
@@ -103,7 +105,7 @@ pub(crate) fn stream_aggregate(
     let ranking = Ranking::from_aggregate(aggregate);
     let input = select_nearest(input, ranking.as_ref());
     if matches!(input, Input::Plan(_))
-        && filters.is_empty()
+        && filters.iter().all(|filter| aggregate.calls.iter().any(|(id, _)| *id == filter.column))
         && let Some(flow) = stream_in_slices(aggregate, context, sink)?
     {
         return Ok(flow);

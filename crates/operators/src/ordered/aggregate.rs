@@ -5,15 +5,17 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Aggregate, Plan, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr, evaluate};
-use cutwise_types::{Batch, Column, Result};
+use cutwise_types::simd::{map_indexed, map_slice};
+use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
 use super::distinct_count::estimate_distinct_count;
+use super::repeats::RepeatedRows;
 use super::{
     Attempt, BoxedCursor, Cursor, EncodedKey, KeyIndexes, Outcome, ReadOptions, Source,
-    StateMemory, find_time_column, get_times,
+    StateMemory, TimeGroups, find_time_column, get_times, project_rows,
 };
 use crate::LocalContext;
-use crate::aggregate::{GroupStates, filter_groups};
+use crate::aggregate::{GroupStates, excludes_single_rows, filter_groups};
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
 use crate::scan::{ScanPipeline, may_join_on_codes};
@@ -21,6 +23,8 @@ use crate::stream::{CHUNK_ROW_COUNT, Flow, Input, Sink};
 
 /// A scan with more rows for each group is left to the partial aggregates of its segments.
 const MAX_SCANNED_ROWS_PER_GROUP: u64 = 12;
+/// With at most this many rows for each group, many groups probably have a single row.
+const MAX_ROWS_PER_UNIQUE_GROUP: u64 = 3;
 /// After groups that had about one row each, an optional aggregate passes this many batches through.
 const BYPASSED_BATCH_COUNT: u32 = 31;
 
@@ -176,16 +180,27 @@ impl<'a> OrderedAggregate<'a> {
                 Some((key.clone(), EncodedKey { index, ..key }))
             })
             .unzip();
+        let row_count = source.summary.row_count;
+        let drops_single_rows = excludes_single_rows(aggregate, filters)
+            && estimate_group_count(aggregate, time_index, &source, context).is_some_and(|count| {
+                MAX_ROWS_PER_UNIQUE_GROUP * count >= row_count
+                    || context.resources.limits.min_ordered_row_count == 0
+            });
         let filters = translate_filters(filters, &aggregate.group_by);
+        let mut input = source.open_with_options(ReadOptions {
+            filters,
+            key,
+            prefers_whole_times: drops_single_rows,
+        })?;
+        if drops_single_rows {
+            input =
+                select_repeated_rows(aggregate, time_index, input, encoded_key.as_ref(), context);
+        }
         Ok(Self {
             aggregate,
             time_index,
             context,
-            input: source.open_with_options(ReadOptions {
-                filters,
-                key,
-                prefers_whole_times: false,
-            })?,
+            input,
             columns: aggregate.input.get_column_ids(),
             keys: KeyIndexes::new(aggregate.group_by.len() - 1, encoded_key.as_ref()),
             encoded_key,
@@ -234,10 +249,10 @@ impl<'a> OrderedAggregate<'a> {
         self.latest_groups.resize(self.keys.key_count(), 0);
         let (groups, first_rows) = match get_times(&buckets)? {
             Some(&[first, .., last]) if first == last => {
-                self.assign_groups(&key_ids, std::iter::repeat(Some(first)))
+                self.assign_groups(&key_ids, move |_| Some(first))
             }
-            Some(times) => self.assign_groups(&key_ids, times.iter().map(|&time| Some(time))),
-            None => self.assign_groups(&key_ids, std::iter::repeat(None)),
+            Some(times) => self.assign_groups(&key_ids, move |row| Some(times[row])),
+            None => self.assign_groups(&key_ids, |_| None),
         };
         if !first_rows.is_empty() {
             let new_keys = if first_rows.len() == keys.row_count {
@@ -265,23 +280,23 @@ impl<'a> OrderedAggregate<'a> {
     fn assign_groups(
         &mut self,
         key_ids: &[u32],
-        times: impl Iterator<Item = Option<i64>>,
+        get_time: impl Fn(usize) -> Option<i64>,
     ) -> (Vec<u32>, Vec<u32>) {
-        let (mut groups, mut first_rows) = (vec![0; key_ids.len()], vec![0; key_ids.len()]);
         let ((mut bucket, mut bucket_start), start) = (self.bucket, self.groups.start);
-        let (old_end, mut end, latest_groups) =
-            (self.groups.end, self.groups.end, self.latest_groups.as_mut_slice());
-        for (row, ((group, &key), time)) in (0..).zip(groups.iter_mut().zip(key_ids).zip(times)) {
+        let (mut end, latest_groups) = (self.groups.end, self.latest_groups.as_mut_slice());
+        // The lowest bit marks the first row of a group.
+        let entries = map_indexed(key_ids, |row, key| {
+            let time = get_time(row);
             bucket_start = std::hint::select_unpredictable(time == bucket, bucket_start, end);
             bucket = time;
-            let latest = &mut latest_groups[key as usize];
+            let latest = &mut latest_groups[key];
             let is_new = *latest < bucket_start;
             *latest = std::hint::select_unpredictable(is_new, end, *latest);
-            *group = (*latest - start) as u32;
-            first_rows[(end - old_end) as usize] = row;
             end += u64::from(is_new);
-        }
-        first_rows.truncate((end - old_end) as usize);
+            ((*latest - start) as u32) << 1 | u32::from(is_new)
+        });
+        let groups = map_slice(&entries, |entry| entry >> 1);
+        let first_rows = find_set_indexes(&map_slice(&entries, |entry| entry & 1 == 1));
         (self.bucket, self.groups.end) = ((bucket, bucket_start), end);
         (groups, first_rows)
     }
@@ -356,6 +371,29 @@ impl Cursor for OrderedAggregate<'_> {
         }
         Ok(self.take_groups()?)
     }
+}
+
+/// Drops each row of `input` that is alone in its group. The output ends with a further column.
+fn select_repeated_rows<'a>(
+    aggregate: &'a Aggregate,
+    time_index: usize,
+    input: BoxedCursor<'a>,
+    encoded_key: Option<&EncodedKey>,
+    context: &'a LocalContext,
+) -> BoxedCursor<'a> {
+    let columns = aggregate.input.get_column_ids();
+    let mut outputs = cutwise_algebra::pass_fields(aggregate.input.get_fields());
+    outputs.push(aggregate.group_by[time_index].clone());
+    let input = project_rows(input, outputs, columns.clone(), context);
+    Box::new(RepeatedRows {
+        input: TimeGroups::new(input, columns.len(), context),
+        time_index: columns.len(),
+        columns,
+        keys: list_other_keys(aggregate, time_index).collect(),
+        key_indexes: KeyIndexes::new(aggregate.group_by.len() - 1, encoded_key),
+        finder: Default::default(),
+        memory: StateMemory::new(context),
+    })
 }
 
 fn create_states<'a>(aggregate: &'a Aggregate, context: &'a LocalContext) -> GroupStates<'a> {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cutwise_types::simd::map_slice;
+use cutwise_types::simd::{map_slice, run_vectorized};
 use cutwise_types::{Batch, Column, ColumnData, find_set_indexes};
 
 use super::splice::{Piece, splice_rows};
@@ -61,7 +61,8 @@ impl<'a> RunMerger<'a> {
         self.runs.is_empty() && self.null_rows.is_empty() && self.output.is_empty()
     }
 
-    pub fn add_rows(&mut self, mut rows: Batch) -> Attempt<()> {
+    /// If `is_sorted`, the times that are not NULL ascend.
+    pub fn add_rows(&mut self, mut rows: Batch, is_sorted: bool) -> Attempt<()> {
         let interned_columns = self.intern_columns(&mut rows);
         let create_run = |rows, next_time| Run {
             rows,
@@ -76,7 +77,7 @@ impl<'a> RunMerger<'a> {
             rows = rows.filter(&map_slice(nulls, |is_null| !is_null));
         }
         if !rows.is_empty() {
-            let rows = sort_by_time(rows, self.time_index)?;
+            let rows = if is_sorted { rows } else { sort_by_time(rows, self.time_index)? };
             let next_time = get_integers(&rows, self.time_index)?[0];
             self.runs.push(create_run(rows, next_time));
         }
@@ -248,8 +249,16 @@ pub(super) fn sort_by_time(rows: Batch, time_index: usize) -> Attempt<Batch> {
 /// As `is_sorted`, without an early exit, so that it is vectorized.
 pub(crate) fn is_ascending(times: &[i64]) -> bool {
     let later_times = times.get(1..).unwrap_or_default();
-    cutwise_types::simd::map_checked_pairs(times, later_times, |time, next| ((), time > next))
-        .is_some()
+    run_vectorized(
+        #[inline(always)]
+        || {
+            times
+                .iter()
+                .zip(later_times)
+                .fold(0, |flags, (time, next)| flags | -i64::from(time > next))
+                == 0
+        },
+    )
 }
 
 /// Returns the permutation that sorts `times`. Only the times below an earlier one are sorted, and

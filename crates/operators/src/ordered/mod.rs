@@ -12,6 +12,7 @@ mod aggregate;
 mod distinct_count;
 mod encoded_key;
 mod merge;
+mod repeats;
 mod source;
 mod splice;
 mod streaming;
@@ -24,6 +25,7 @@ use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, ColumnData, Error, Result};
 pub(crate) use encoded_key::{EncodedKey, KeyIndexes};
 pub(crate) use merge::{RunMerger, count_until, is_ascending};
+pub(crate) use repeats::RepeatFinder;
 pub(crate) use source::{
     OrderSummary, ReadOptions, Source, collect_state, encode_rows, is_repeatable, map_rows,
     open_rows, project_rows,

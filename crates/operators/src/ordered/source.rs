@@ -362,7 +362,7 @@ impl Cursor for UnionCursor<'_> {
                 Some(rows) => {
                     let times = get_times(&rows.columns[self.time_index])?;
                     *last_time = times.and_then(<[i64]>::last).copied().unwrap_or(i64::MAX);
-                    self.merger.add_rows(rows)?;
+                    self.merger.add_rows(rows, true)?;
                 }
                 None => drop(self.branches.swap_remove(index)),
             }

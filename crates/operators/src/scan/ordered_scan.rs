@@ -239,7 +239,8 @@ impl OrderedScan<'_> {
         }
         self.open_parts.insert(block.part_index, open_part);
         let row_count = rows.as_ref().map_or(0, |rows| rows.row_count);
-        rows.map_or(Ok(()), |rows| self.merger.add_rows(rows)).map(|()| row_count)
+        let is_sorted = block.min_time == block.max_time;
+        rows.map_or(Ok(()), |rows| self.merger.add_rows(rows, is_sorted)).map(|()| row_count)
     }
 }
 

@@ -5,6 +5,7 @@ mod frame_aggregate;
 mod functions;
 mod rows;
 mod runs;
+mod selection;
 mod sliding;
 mod streaming;
 mod top_rows;
@@ -13,41 +14,57 @@ mod totals;
 use std::sync::Arc;
 
 use cutwise_algebra::{Ranking, Window};
-use cutwise_expression::Expr;
 use cutwise_types::{Column, ColumnData, Result, Value};
 use frame::Page;
 use rows::SortedRows;
+pub(crate) use selection::Selection;
 pub(crate) use streaming::{find_window_source, has_ordered_input};
 use top_rows::{RankLimit, stream_top_rows};
 
 use crate::LocalContext;
 use crate::join::select_nearest;
+use crate::ordered::Outcome;
 use crate::sort::{ColumnOrder, GroupSorter, KeyColumns};
-use crate::stream::{Flow, Input, Sink, try_continue};
+use crate::stream::{Flow, Input, Sink, emit_batch, emit_long_chunks, try_continue};
 
 /// The working memory of one call: bounds, frames, and prefix sums or stack states.
 const WORKING_BYTES_PER_ROW: usize = 96;
 
-/// The batches may be longer than a chunk. Rows that fail `predicate` may be left out.
+/// The batches may be longer than a chunk.
 pub(crate) fn stream_window(
     window: &Window,
     input: Input<'_>,
-    predicate: Option<&Expr>,
+    selection: Option<&Selection>,
     context: &LocalContext,
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
-    if let Some(aggregation) = totals::find_partition_aggregation(window) {
-        return totals::stream_totals(&aggregation, input, context, sink);
-    }
-    match predicate.and_then(|predicate| RankLimit::find(window, predicate)) {
-        None => streaming::stream_in_order(window, input, context, sink, |window, sink| {
-            stream_sorted(window, input, None, context, sink)
-        }),
-        limit => {
-            let ranking = predicate.and_then(|predicate| Ranking::from_window(window, predicate));
-            stream_sorted(window, select_nearest(input, ranking.as_ref()), limit, context, sink)
+    let predicate = selection.map(|selection| &selection.predicate);
+    let limit = predicate.and_then(|predicate| RankLimit::find(window, predicate));
+    let aggregation = totals::find_partition_aggregation(window);
+    let mut emitted_time = None;
+    if aggregation.is_none() && limit.is_none() {
+        match streaming::stream_in_order(window, input, selection, context, sink)? {
+            Outcome::Finished(flow) => return Ok(flow),
+            Outcome::Abandoned(time) => emitted_time = time,
         }
     }
+    let sink = &mut |rows| match selection {
+        Some(selection) => emit_long_chunks(rows, context, &mut |rows| {
+            emit_batch(selection.apply(rows, None)?, sink)
+        }),
+        None => sink(rows),
+    };
+    if let Some(aggregation) = aggregation {
+        return totals::stream_totals(&aggregation, input, context, sink);
+    }
+    if let Some(time) = emitted_time {
+        return streaming::resume_window(window, time, sink, |window, sink| {
+            stream_sorted(window, input, None, context, sink)
+        });
+    }
+    let ranking =
+        limit.and(predicate).and_then(|predicate| Ranking::from_window(window, predicate));
+    stream_sorted(window, select_nearest(input, ranking.as_ref()), limit, context, sink)
 }
 
 /// Sorts each partition. Rows beyond `limit` may be left out.

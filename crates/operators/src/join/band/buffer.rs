@@ -8,15 +8,16 @@ use std::sync::Arc;
 
 use cutwise_algebra::JoinKey;
 use cutwise_expression::ColumnId;
-use cutwise_types::simd::{map_slice, test_any};
-use cutwise_types::{Batch, Column, Value};
+use cutwise_types::simd::{extend_indexed, map_pairs, map_slice};
+use cutwise_types::{Batch, Column, Value, find_set_indexes};
 
 use super::{Band, evaluate_times, get_non_null_times};
 use crate::join::HashJoin;
 use crate::join::probe::Pairs;
 use crate::keys::ABSENT;
 use crate::ordered::{
-    Attempt, BoxedCursor, Interruption, KeyIndexes, StateMemory, count_until, get_times, require,
+    Attempt, BoxedCursor, Interruption, KeyIndexes, StateMemory, count_until, get_times,
+    is_ascending, require,
 };
 use crate::relation::{evaluate_all, replace_nulls, take_indexes};
 use crate::runtime_filter::Threshold;
@@ -185,40 +186,39 @@ impl<'a> BuildBuffer<'a> {
         needs_one_pair: bool,
     ) -> Attempt<Pairs> {
         let max_pair_count = MAX_PAIRS_PER_ROW * key_ids.len() + 4 * self.rows.row_count;
-        let mut pairs = Pairs {
-            probe_rows: (0..key_ids.len() as u32).collect(),
-            build_rows: self.link_rows(key_ids, upper_bounds),
-        };
-        let (lower_values, mut start) = (self.get_lower_values(), 0);
+        let mut numbers = self.link_rows(key_ids, upper_bounds);
+        let mut excluded_counts = self.count_rows_below(lower_bounds);
+        let (mut pairs, mut round_start) = (Pairs::default(), None);
         // Each round keeps its candidates that are within the lower bound, and follows their links.
         loop {
-            let (probe_rows, build_rows) =
-                (&mut pairs.probe_rows[start..], &mut pairs.build_rows[start..]);
-            let mut count = 0;
-            for index in 0..probe_rows.len() {
-                let (probe_row, number) = (probe_rows[index], build_rows[index]);
-                let value = lower_values.get(number.saturating_sub(1) as usize);
-                (probe_rows[count], build_rows[count]) = (probe_row, number.wrapping_sub(1));
-                count += usize::from(
-                    (number > 0)
-                        & value.is_some_and(|&value| value >= lower_bounds[probe_row as usize]),
-                );
+            let kept = find_set_indexes(&map_pairs(&numbers, &excluded_counts, |number, count| {
+                number > count
+            }));
+            let build_rows = map_slice(&take_indexes(&numbers, &kept), |number| number - 1);
+            let start = pairs.probe_rows.len();
+            if !needs_one_pair {
+                numbers = take_indexes(&self.links, &build_rows);
+                excluded_counts = take_indexes(&excluded_counts, &kept);
             }
-            let round = start..start + count;
-            pairs.probe_rows.truncate(round.end);
-            pairs.build_rows.truncate(round.end);
-            require(round.end <= max_pair_count)?;
-            let earlier_rows = take_indexes(&self.links, &pairs.build_rows[round.clone()]);
-            if needs_one_pair || !test_any(&earlier_rows, |number| number > 0) {
+            match round_start.replace(start) {
+                None => pairs = Pairs { probe_rows: kept, build_rows },
+                Some(previous_start) => {
+                    pairs
+                        .probe_rows
+                        .extend(take_indexes(&pairs.probe_rows[previous_start..], &kept));
+                    pairs.build_rows.extend(build_rows);
+                }
+            }
+            require(pairs.probe_rows.len() <= max_pair_count)?;
+            if needs_one_pair {
                 return Ok(pairs);
             }
-            if count < MIN_ROUND_LENGTH {
-                for (index, mut number) in round.zip(earlier_rows) {
-                    let probe_row = pairs.probe_rows[index];
-                    while number > 0
-                        && lower_values[number as usize - 1] >= lower_bounds[probe_row as usize]
-                    {
-                        pairs.probe_rows.push(probe_row);
+            if numbers.len() < MIN_ROUND_LENGTH {
+                for ((index, mut number), excluded_count) in
+                    (start..).zip(numbers).zip(excluded_counts)
+                {
+                    while number > excluded_count {
+                        pairs.probe_rows.push(pairs.probe_rows[index]);
                         pairs.build_rows.push(number - 1);
                         number = self.links[number as usize - 1];
                     }
@@ -226,10 +226,26 @@ impl<'a> BuildBuffer<'a> {
                 }
                 return Ok(pairs);
             }
-            pairs.build_rows.extend(earlier_rows);
-            pairs.probe_rows.extend_from_within(round.clone());
-            start = round.end;
         }
+    }
+
+    /// Counts the buffered rows below each of `lower_bounds`.
+    fn count_rows_below(&self, lower_bounds: &[i64]) -> Vec<u32> {
+        let values = self.get_lower_values();
+        if !is_ascending(lower_bounds) {
+            return map_slice(lower_bounds, |bound| {
+                values.partition_point(|&value| value < bound) as u32
+            });
+        }
+        let (mut counts, mut count) = (Vec::with_capacity(lower_bounds.len()), 0);
+        while let Some(&bound) = lower_bounds.get(counts.len()) {
+            count += bound.checked_sub(1).map_or(0, |limit| count_until(&values[count..], limit));
+            counts.resize(
+                counts.len() + count_until(&lower_bounds[counts.len()..], bound),
+                count as u32,
+            );
+        }
+        counts
     }
 
     /// Links the rows up to each of `upper_bounds`, and returns its key's entry of `latest_rows` then.
@@ -240,13 +256,11 @@ impl<'a> BuildBuffer<'a> {
             let (start, linked_count) = (numbers.len(), self.links.len());
             let new_rows = linked_count
                 ..linked_count + count_until(&self.upper_values[linked_count..], upper_bound);
-            let numbered_ids = (linked_count as u32 + 1..).zip(&self.key_ids[new_rows]);
-            self.links.extend(
-                numbered_ids
-                    .map(|(number, &id)| std::mem::replace(&mut latest_rows[id as usize], number)),
-            );
+            extend_indexed(&mut self.links, &self.key_ids[new_rows], |row, id| {
+                std::mem::replace(&mut latest_rows[id], (linked_count + row + 1) as u32)
+            });
             let ids = &key_ids[start..start + count_until(&upper_bounds[start..], upper_bound)];
-            numbers.extend(ids.iter().map(|&id| latest_rows[id as usize]));
+            extend_indexed(&mut numbers, ids, |_, id| latest_rows[id]);
         }
         numbers
     }

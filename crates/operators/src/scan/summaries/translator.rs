@@ -172,6 +172,13 @@ impl Translator<'_> {
 
     /// A monotone function of a column has its extreme at that of the column.
     fn translate_extreme(&self, function: AggregateFunction, value: &Expr) -> Option<Expr> {
+        if let Some((Function::Coalesce, [first, defaults @ ..])) = value.as_call()
+            && self.has_no_nulls(first)
+            && first.get_type() == value.get_type()
+            && defaults.iter().all(|default| default.as_literal().is_some())
+        {
+            return self.translate_extreme(function, first);
+        }
         let column = find_monotone_source(value).filter(|_| !value.can_fail())?.0 as usize;
         let statistic = match function {
             AggregateFunction::Min => Statistic::Min(column),

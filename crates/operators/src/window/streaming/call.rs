@@ -6,7 +6,7 @@ use cutwise_algebra::{
     AggregateFunction, FrameBound, FrameUnit, SortKey, WindowCall, WindowFunction,
 };
 use cutwise_expression::{ColumnId, Expr, evaluate};
-use cutwise_types::simd::{map_pairs, map_slice};
+use cutwise_types::simd::{map_indexed, map_pairs};
 use cutwise_types::{Batch, Column, ColumnData, Value};
 
 use super::delay::Delay;
@@ -24,6 +24,7 @@ pub(super) struct WindowRows<'a> {
     pub columns: &'a [ColumnId],
     /// `None` for padding.
     pub rows: Option<&'a Batch>,
+    pub time_index: usize,
     /// `None` if the times are NULL.
     pub times: Option<&'a [i64]>,
     /// The partition of each row.
@@ -145,6 +146,11 @@ impl<'a> StreamingCall<'a> {
     /// Makes the results those of the rows that are `lookahead` rows earlier.
     pub fn set_lookahead(&mut self, lookahead: usize) {
         let length = (lookahead as i64 - self.offset) as usize;
+        if let (1, Kernel::Aggregate { frames, .. }) = (length, &mut self.kernel)
+            && frames.try_delay_results()
+        {
+            return;
+        }
         self.delay = (length > 0).then(|| Delay::new(length));
         if let Some((_, delay)) = &mut self.default {
             *delay = (length > 0).then(|| Delay::new(length));
@@ -232,14 +238,10 @@ impl Kernel<'_> {
             (Self::Rank, Some(peers)) => take_indexes(inputs.row_numbers, &peers.first_rows),
             (Self::DenseRank(ranks), peers) => {
                 ranks.resize(inputs.key_count, 0);
-                let mut rows = 0..;
-                map_slice(inputs.keys, move |key| {
-                    let row = rows.next();
-                    let is_first = peers
-                        .zip(row)
-                        .is_none_or(|(peers, row)| peers.first_rows[row] as usize == row);
-                    ranks[key as usize] += i64::from(is_first);
-                    ranks[key as usize]
+                map_indexed(inputs.keys, move |row, key| {
+                    ranks[key] +=
+                        i64::from(peers.is_none_or(|peers| peers.first_rows[row] as usize == row));
+                    ranks[key]
                 })
             }
         };

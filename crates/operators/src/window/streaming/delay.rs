@@ -2,10 +2,14 @@
 
 use std::mem::replace;
 
-use cutwise_types::simd::{map_pairs, map_slice};
+use cutwise_types::simd::{map_indexed, map_slice, swap_indexes, test_any};
 use cutwise_types::{Column, ColumnData, Value};
 
 use crate::ordered::TextInterner;
+use crate::relation::replace_nulls;
+
+/// Stands for NULL in a ring. A column that has this word is delayed as [`Format::Values`].
+const NULL_WORD: i64 = i64::MIN + 0x5d3a_91c7;
 
 /// The first results of a partition are NULL.
 pub(super) struct Delay {
@@ -15,8 +19,6 @@ pub(super) struct Delay {
     format: Format,
     /// The rings, unless `format` is [`Format::Values`].
     words: Vec<i64>,
-    nulls: Vec<bool>,
-    null_count: usize,
     values: Vec<Value>,
     value_bytes: usize,
     texts: TextInterner,
@@ -83,8 +85,6 @@ impl Delay {
             positions: Vec::new(),
             format: Format::Unknown,
             words: Vec::new(),
-            nulls: Vec::new(),
-            null_count: 0,
             values: Vec::new(),
             value_bytes: 0,
             texts: TextInterner::default(),
@@ -92,7 +92,7 @@ impl Delay {
     }
 
     pub fn estimate_bytes(&self, key_count: usize) -> usize {
-        let slot_bytes = if self.format == Format::Values { size_of::<Value>() } else { 9 };
+        let slot_bytes = if self.format == Format::Values { size_of::<Value>() } else { 8 };
         key_count * (4 + self.length * slot_bytes) + self.value_bytes + self.texts.estimate_bytes()
     }
 
@@ -109,29 +109,24 @@ impl Delay {
                 .map(|codes| (Format::TextCode, map_slice(&codes, i64::from).into())),
             converted => converted,
         };
-        let Some((format, words)) =
-            converted.filter(|(format, _)| [Format::Unknown, *format].contains(&self.format))
-        else {
+        let Some((format, words)) = converted.filter(|(format, words)| {
+            [Format::Unknown, *format].contains(&self.format) && !has_null_word(words)
+        }) else {
             return self.shift_boxed_values(slots, slot_count, column);
         };
         self.format = format;
-        self.null_count += slot_count - self.nulls.len();
-        self.words.resize(slot_count, 0);
-        self.nulls.resize(slot_count, true);
-        let mut nulls = None;
-        if self.null_count > 0 || column.nulls.is_some() {
-            let no_nulls = vec![false; if column.nulls.is_some() { 0 } else { keys.len() }];
-            let old_nulls =
-                swap_slots(&mut self.nulls, slots, column.nulls.as_ref().unwrap_or(&no_nulls));
-            self.null_count += column.count_nulls();
-            self.null_count -= old_nulls.iter().filter(|&&is_null| is_null).count();
-            nulls = Some(old_nulls);
-        }
-        let words = swap_slots(&mut self.words, slots, &words);
-        self.restore_column(words, nulls)
+        self.words.resize(slot_count, NULL_WORD);
+        let marked_words =
+            column.nulls.as_ref().map(|nulls| replace_nulls(&words, nulls, NULL_WORD));
+        let words = swap_indexes(&mut self.words, slots, marked_words.as_deref().unwrap_or(&words));
+        self.restore_column(words)
     }
 
-    fn restore_column(&self, words: Vec<i64>, nulls: Option<Vec<bool>>) -> Column {
+    fn restore_column(&self, mut words: Vec<i64>) -> Column {
+        let nulls = has_null_word(&words).then(|| map_slice(&words, |word| word == NULL_WORD));
+        if let Some(nulls) = &nulls {
+            words = replace_nulls(&words, nulls, 0);
+        }
         match self.texts.get_dictionary().filter(|_| self.format == Format::TextCode) {
             Some(dictionary) => Column::new(
                 ColumnData::Text { dictionary, codes: map_slice(&words, |code| code as u32) },
@@ -144,8 +139,8 @@ impl Delay {
     fn shift_boxed_values(&mut self, slots: &[u32], slot_count: usize, column: &Column) -> Column {
         let count_heap_bytes = |value: &Value| value.estimate_bytes() - size_of::<Value>();
         if self.format != Format::Values {
-            let (words, nulls) = (std::mem::take(&mut self.words), std::mem::take(&mut self.nulls));
-            self.values = self.restore_column(words, Some(nulls)).to_values();
+            let words = std::mem::take(&mut self.words);
+            self.values = self.restore_column(words).to_values();
             self.value_bytes = self.values.iter().map(count_heap_bytes).sum();
             (self.format, self.texts) = (Format::Values, TextInterner::default());
         }
@@ -163,16 +158,17 @@ impl Delay {
         let length = Some(self.length as u32).filter(|&length| length > 1)?;
         self.positions.resize(key_count, 0);
         let positions = self.positions.as_mut_slice();
-        Some(map_slice(keys, move |key| {
-            let position = positions[key as usize];
-            positions[key as usize] =
-                std::hint::select_unpredictable(position + 1 == length, 0, position + 1);
-            key * length + position
-        }))
+        Some(map_indexed(keys, move |_, key| advance_position(&mut positions[key], key, length)))
     }
 }
 
-/// Stores each of `values` in its slot of `ring`, and returns what it replaces.
-fn swap_slots<T: Copy>(ring: &mut [T], slots: &[u32], values: &[T]) -> Vec<T> {
-    map_pairs(slots, values, move |slot, value| replace(&mut ring[slot as usize], value))
+/// Returns the slot at `position` in the ring of `key`, and moves `position` to the next.
+#[inline(always)]
+pub(super) fn advance_position(position: &mut u32, key: usize, length: u32) -> u32 {
+    let next_position = std::hint::select_unpredictable(*position + 1 == length, 0, *position + 1);
+    key as u32 * length + replace(position, next_position)
+}
+
+fn has_null_word(words: &[i64]) -> bool {
+    test_any(words, |word| word == NULL_WORD)
 }

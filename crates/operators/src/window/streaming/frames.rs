@@ -1,21 +1,24 @@
 //! Counts, sums and extrema over frames that end at the current row.
 //!
-//! A sum over a fixed number of rows keeps them in a ring. Otherwise each partition has a queue of the
+//! A sum over a fixed number of rows is the difference of two running totals, of which a ring has the
+//! earlier. Otherwise each partition has a queue of the
 //! values that will leave its frame, each with a *coordinate*: its row number or its time. An extremum
 //! queues only the values that no later one surpasses.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::hint::select_unpredictable;
-use std::ops::{AddAssign, SubAssign};
+use std::ops::{AddAssign, Shl, Shr, SubAssign};
 
 use cutwise_algebra::{AggregateCall, AggregateFunction};
 use cutwise_expression::Expr;
-use cutwise_types::simd::{find_min_max, fold_slice, map_pairs, map_slice, test_any};
+use cutwise_types::simd::{
+    find_min_max, fold_slice, map_indexed, map_pairs, map_slice, swap_indexes, test_any,
+};
 use cutwise_types::{Column, ColumnData, DataType, Value, decompose_float, is_negative_zero};
 
 use super::call::WindowRows;
-use super::delay::Format;
+use super::delay::{Format, advance_position};
 use crate::ordered::{Attempt, Interruption, get_times, is_ascending, require};
 use crate::window::sliding::build_exact_floats;
 
@@ -23,6 +26,8 @@ use crate::window::sliding::build_exact_floats;
 /// are for the number of rows.
 const FLOAT_HEADROOM_BITS: i32 = 44;
 const MAX_MULTIPLE_BITS: i32 = 127 - 34;
+/// The low bits of a ring's totals count the values, so a longer frame leaves too few for their sum.
+const MAX_RING_LENGTH: i64 = 1 << 11;
 
 #[derive(Clone, Copy)]
 pub(super) enum FrameStart<'a> {
@@ -44,6 +49,7 @@ pub(super) struct FrameAggregate<'a> {
     /// Bounds the magnitude of every sum of `integers`.
     max_total: u64,
     last_start: i64,
+    is_delayed: bool,
 }
 
 /// The rows that enter the frames.
@@ -56,28 +62,62 @@ struct Additions<'a> {
     bounds: Option<(&'a [i64], &'a [i64])>,
     /// Replaces `bounds`, unless it is zero.
     ring_length: usize,
+    /// Whether a ring's result is that of the partition's previous row.
+    is_delayed: bool,
 }
 
-trait Addend: Copy + Default + Ord + AddAssign + SubAssign {
-    /// Marks the entry of a ring that has no value. The limits on the sums exclude it as a value.
-    const SKIPPED: Self;
+impl Additions<'_> {
+    /// The bits for the number of values in a ring.
+    fn get_count_width(&self) -> u32 {
+        usize::BITS - self.ring_length.leading_zeros()
+    }
 }
 
-impl Addend for i64 {
-    const SKIPPED: Self = Self::MIN;
+trait Addend:
+    Copy
+    + Default
+    + Ord
+    + AddAssign
+    + SubAssign
+    + From<bool>
+    + Shl<u32, Output = Self>
+    + Shr<u32, Output = Self>
+{
+    fn add_wrapping(self, other: Self) -> Self;
+    fn subtract_wrapping(self, other: Self) -> Self;
+    fn get_low_word(self) -> i64;
 }
 
-impl Addend for i128 {
-    const SKIPPED: Self = Self::MIN;
+macro_rules! implement_addend {
+    ($($integer:ty)*) => {$(
+        impl Addend for $integer {
+            #[inline(always)]
+            fn add_wrapping(self, other: Self) -> Self {
+                self.wrapping_add(other)
+            }
+
+            #[inline(always)]
+            fn subtract_wrapping(self, other: Self) -> Self {
+                self.wrapping_sub(other)
+            }
+
+            #[inline(always)]
+            fn get_low_word(self) -> i64 {
+                self as i64
+            }
+        }
+    )*};
 }
+
+implement_addend!(i64 i128);
 
 #[derive(Default)]
 struct Frames<T> {
     /// The sum and the number of each partition's values in the frame.
     totals: Vec<(T, i64)>,
     rings: Vec<T>,
-    /// The next entry of each partition's ring.
-    positions: Vec<u32>,
+    /// Each partition's running total, which wraps, and the next entry of its ring.
+    ring_heads: Vec<(T, u32)>,
     queues: Vec<VecDeque<(i64, T)>>,
     /// The capacity of `queues`, before the last `unmeasured_row_count` rows.
     queue_capacity: usize,
@@ -95,6 +135,7 @@ impl<'a> FrameAggregate<'a> {
             unit: None,
             max_total: 0,
             last_start: i64::MIN,
+            is_delayed: false,
         })
     }
 
@@ -107,11 +148,19 @@ impl<'a> FrameAggregate<'a> {
 
     fn get_ring_length(&self) -> usize {
         match self.start {
-            FrameStart::EarlierRows(count) if !self.call.function.is_idempotent() => {
+            FrameStart::EarlierRows(count)
+                if count < MAX_RING_LENGTH && !self.call.function.is_idempotent() =>
+            {
                 count as usize + 1
             }
             _ => 0,
         }
+    }
+
+    /// Makes each result that of the partition's previous row, if that costs nothing.
+    pub fn try_delay_results(&mut self) -> bool {
+        self.is_delayed = self.get_ring_length() > 0;
+        self.is_delayed
     }
 
     pub fn reads_row_numbers(&self) -> bool {
@@ -149,6 +198,7 @@ impl<'a> FrameAggregate<'a> {
             key_count: inputs.key_count,
             nulls: nulls.as_deref(),
             ring_length: self.get_ring_length(),
+            is_delayed: self.is_delayed,
             bounds: bounds.as_ref().map(|(coordinates, starts)| (*coordinates, starts.as_slice())),
         };
         let Some(values) = values.filter(|_| self.call.function != AggregateFunction::Count) else {
@@ -193,7 +243,7 @@ impl<'a> FrameAggregate<'a> {
         values: &'v Column,
         nulls: Option<&[bool]>,
     ) -> Attempt<Cow<'v, [i64]>> {
-        if nulls.is_some_and(|nulls| !nulls.contains(&false)) {
+        if nulls.is_some_and(|nulls| !test_any(nulls, |is_null| !is_null)) {
             return Ok(vec![0; values.len()].into());
         }
         let (format, words) = Format::convert_column(values).ok_or(Interruption::Abandoned)?;
@@ -222,8 +272,10 @@ impl<'a> FrameAggregate<'a> {
         };
         let (min, max) = find_min_max(words).unwrap_or_default();
         let magnitude = min.unsigned_abs().max(max.unsigned_abs());
-        self.max_total =
-            self.max_total.saturating_add(magnitude.saturating_mul(words.len() as u64));
+        self.max_total = match additions.ring_length {
+            0 => self.max_total.saturating_add(magnitude.saturating_mul(words.len() as u64)),
+            _ => magnitude.saturating_add(1).saturating_mul(1 << (2 * additions.get_count_width())),
+        };
         require(self.max_total <= i64::MAX as u64)?;
         let (sums, counts) = self.integers.add_to_sums(additions, words);
         Ok(format.restore_column(sums, Some(map_slice(&counts, |count| count == 0))))
@@ -296,12 +348,15 @@ impl<T: Addend> Frames<T> {
 
     /// Returns the sum and the count of each frame. A skipped row has the value zero.
     fn add_to_sums(&mut self, additions: &Additions<'_>, values: &[T]) -> (Vec<T>, Vec<i64>) {
+        if additions.ring_length > 0 {
+            return self.add_to_rings(additions, values);
+        }
         self.prepare_partitions(additions);
         let (mut sums, mut counts) = (values.to_vec(), vec![1; values.len()]);
         if let Some(nulls) = additions.nulls {
             counts = map_slice(nulls, |is_null| i64::from(!is_null));
         }
-        let (totals, length) = (self.totals.as_mut_slice(), additions.ring_length);
+        let totals = self.totals.as_mut_slice();
         let rows =
             additions.keys.iter().map(|&key| key as usize).zip(sums.iter_mut().zip(&mut counts));
         // Each row's value and count are replaced by those of its frame.
@@ -324,27 +379,36 @@ impl<T: Addend> Frames<T> {
                 }
                 add_row(key, row, removed);
             }
-        } else if length > 0 {
-            self.positions.resize(additions.key_count, 0);
-            self.rings.resize(additions.key_count * length, T::SKIPPED);
-            let (positions, rings) = (self.positions.as_mut_slice(), self.rings.as_mut_slice());
-            for (key, row) in rows {
-                let position = positions[key] as usize;
-                positions[key] =
-                    select_unpredictable(position + 1 == length, 0, position as u32 + 1);
-                let entry = select_unpredictable(*row.1 > 0, *row.0, T::SKIPPED);
-                let removed = std::mem::replace(&mut rings[key * length + position], entry);
-                let has_value = removed != T::SKIPPED;
-                add_row(
-                    key,
-                    row,
-                    (select_unpredictable(has_value, removed, T::default()), has_value.into()),
-                );
-            }
         } else {
             rows.for_each(|(key, row)| add_row(key, row, Default::default()));
         }
         (sums, counts)
+    }
+
+    fn add_to_rings(&mut self, additions: &Additions<'_>, values: &[T]) -> (Vec<T>, Vec<i64>) {
+        let (length, width) = (additions.ring_length as u32, additions.get_count_width());
+        let append_count =
+            move |value: T, is_null: bool| (value << width).add_wrapping((!is_null).into());
+        let mut totals = match additions.nulls {
+            Some(nulls) => map_pairs(values, nulls, append_count),
+            None => map_slice(values, move |value| append_count(value, false)),
+        };
+        self.ring_heads.resize(additions.key_count, Default::default());
+        self.rings.resize(additions.key_count * additions.ring_length, T::default());
+        let (heads, words, is_delayed) =
+            (&mut self.ring_heads[..], &mut totals[..], additions.is_delayed);
+        let slots = map_indexed(additions.keys, move |row, key| {
+            let (total, position) = &mut heads[key];
+            let previous_total = std::mem::replace(total, total.add_wrapping(words[row]));
+            words[row] = if is_delayed { previous_total } else { *total };
+            advance_position(position, key, length)
+        });
+        let earlier_totals = swap_indexes(&mut self.rings, &slots, &totals);
+        let frames = map_pairs(&totals, &earlier_totals, T::subtract_wrapping);
+        (
+            map_slice(&frames, move |frame| frame >> width),
+            map_slice(&frames, move |frame| frame.get_low_word() & ((1 << width) - 1)),
+        )
     }
 
     /// Returns the least value of each frame, and whether it has none.

@@ -15,11 +15,12 @@ use std::sync::Arc;
 use call::{StreamingCall, WindowRows};
 use cutwise_algebra::{Plan, Window, WindowCall, WindowFunction, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_types::simd::{map_slice, test_any};
+use cutwise_types::simd::{map_indexed, map_slice, test_any};
 use cutwise_types::{Batch, Result, find_set_indexes};
 use delay::Delay;
 use ties::TieBreaker;
 
+use super::Selection;
 use crate::LocalContext;
 use crate::ordered::{
     Attempt, Cursor, EncodedKey, KeyIndexes, Outcome, ReadOptions, Source, StateMemory, TimeGroups,
@@ -28,21 +29,21 @@ use crate::ordered::{
 use crate::relation::evaluate_all;
 use crate::stream::{Flow, Input, Sink};
 
-/// Evaluates `window` in time order as far as possible, and the rest by `evaluate_sorted`.
+/// Evaluates `window` in time order as far as possible.
 pub(super) fn stream_in_order(
     window: &Window,
     input: Input<'_>,
+    selection: Option<&Selection>,
     context: &LocalContext,
     sink: &mut Sink<'_>,
-    evaluate_sorted: impl FnOnce(&Window, &mut Sink<'_>) -> Result<Flow>,
-) -> Result<Flow> {
+) -> Result<Outcome> {
     let find_source = |time| Source::find_large(input, time, context);
     let Some((source, calls)) = plan_calls(window, find_source) else {
-        return evaluate_sorted(window, sink);
+        return Ok(Outcome::DECLINED);
     };
-    let delay = calls.iter().map(StreamingCall::get_lookahead).max().unwrap_or(0);
-    let outcome = Outcome::from_attempt(|emitted_time| {
+    Outcome::from_attempt(|emitted_time| {
         let mut cursor = StreamingWindow::open(window, source, calls, context)?;
+        cursor.selection = selection;
         while let Some(rows) = cursor.read_rows()? {
             *emitted_time = cursor.last_time;
             if sink(rows)?.is_break() {
@@ -50,12 +51,19 @@ pub(super) fn stream_in_order(
             }
         }
         Ok(Flow::Continue(()))
-    })?;
-    let emitted_time = match outcome {
-        Outcome::Finished(flow) => return Ok(flow),
-        Outcome::Abandoned(None) => return evaluate_sorted(window, sink),
-        Outcome::Abandoned(Some(time)) => time,
-    };
+    })
+}
+
+/// Outputs the rows that [`stream_in_order`] has not, by `evaluate_sorted`.
+pub(super) fn resume_window(
+    window: &Window,
+    emitted_time: i64,
+    sink: &mut Sink<'_>,
+    evaluate_sorted: impl FnOnce(&Window, &mut Sink<'_>) -> Result<Flow>,
+) -> Result<Flow> {
+    let calls =
+        window.calls.iter().filter_map(|(_, call)| StreamingCall::new(call, &window.order_by[0]));
+    let delay = calls.map(|call| call.get_lookahead()).max().unwrap_or(0);
     // A row was output when the row that is `delay` rows later had arrived.
     let key = &window.order_by[0];
     let arrival = WindowCall {
@@ -117,6 +125,7 @@ struct StreamingWindow<'a> {
     input: TimeGroups<'a>,
     /// The partition key that has ids until the output.
     encoded_key: Option<EncodedKey>,
+    selection: Option<&'a Selection>,
     partitions: KeyIndexes,
     ties: TieBreaker<'a>,
     /// The rows of each partition so far, if anything reads them.
@@ -143,11 +152,15 @@ impl<'a> StreamingWindow<'a> {
         calls.iter_mut().for_each(|call| call.set_lookahead(lookahead));
         let (columns, time_index) = (window.input.get_column_ids(), source.time_index);
         let fields = window.input.get_fields().into_iter().filter(|_| lookahead > 0);
-        let column_delays = fields.map(|field| {
+        let column_delays = Vec::from_iter(fields.map(|field| {
             let is_constant = window.partition_by.contains(&field.to_expr())
                 && !has_distinguishable_equal_values(&field.data_type);
             (!is_constant).then(|| Delay::new(lookahead))
-        });
+        }));
+        // Otherwise a delayed time is NULL exactly if its partition has had too few rows.
+        let counts_due_rows = column_delays
+            .get(time_index)
+            .is_some_and(|delay| delay.is_none() || source.summary.may_have_nulls);
         let operator = Plan::Window(Box::new(window.clone()));
         let exprs = operator.list_expressions();
         let encoded_key = (window.partition_by.iter())
@@ -164,11 +177,12 @@ impl<'a> StreamingWindow<'a> {
             partitions: KeyIndexes::new(window.partition_by.len(), encoded_key.as_ref()),
             encoded_key,
             ties: TieBreaker::new(window),
-            row_counts: (lookahead > 0 || calls.iter().any(StreamingCall::reads_row_numbers))
+            row_counts: (counts_due_rows || calls.iter().any(StreamingCall::reads_row_numbers))
                 .then(Vec::new),
             calls,
             lookahead,
-            column_delays: column_delays.collect(),
+            column_delays,
+            selection: None,
             columns,
             padding_count: None,
             last_time: None,
@@ -197,6 +211,7 @@ impl<'a> StreamingWindow<'a> {
         let inputs = WindowRows {
             columns: &self.columns,
             rows: Some(&rows),
+            time_index: self.time_index,
             times,
             keys: &keys,
             key_count,
@@ -219,6 +234,7 @@ impl<'a> StreamingWindow<'a> {
         let inputs = WindowRows {
             columns: &self.columns,
             rows: None,
+            time_index: self.time_index,
             times: None,
             keys: &keys,
             key_count: keys.len(),
@@ -241,9 +257,9 @@ impl<'a> StreamingWindow<'a> {
         let Some(counts) = &mut self.row_counts else { return Vec::new() };
         counts.resize(self.partitions.key_count(), 0);
         let counts = counts.as_mut_slice();
-        map_slice(keys, move |key| {
-            counts[key as usize] += 1;
-            counts[key as usize]
+        map_indexed(keys, move |_, key| {
+            counts[key] += 1;
+            counts[key]
         })
     }
 }
@@ -264,7 +280,12 @@ fn compute_output(
     let mut results =
         calls.iter_mut().map(|call| call.compute_results(inputs)).collect::<Attempt<Vec<_>>>()?;
     let first_number = lookahead as i64 + 1;
-    let is_due = map_slice(inputs.row_numbers, move |number| number >= first_number);
+    let is_due = match &output.columns[inputs.time_index].nulls {
+        Some(nulls) if lookahead > 0 && inputs.row_numbers.is_empty() => {
+            map_slice(nulls, |is_null| !is_null)
+        }
+        _ => map_slice(inputs.row_numbers, move |number| number >= first_number),
+    };
     if test_any(&is_due, |is_due| !is_due) {
         let rows = find_set_indexes(&is_due);
         output = output.take(&rows);
@@ -294,10 +315,13 @@ impl Cursor for StreamingWindow<'_> {
                     }
                 },
             };
+            let output = match (self.selection, self.encoded_key.as_ref()) {
+                _ if output.is_empty() => continue,
+                (Some(selection), key) => selection.apply(output, key)?,
+                (None, key) => key.into_iter().fold(output, |rows, key| key.restore_keys(rows)),
+            };
             if !output.is_empty() {
-                return Ok(Some(
-                    self.encoded_key.iter().fold(output, |rows, key| key.restore_keys(rows)),
-                ));
+                return Ok(Some(output));
             }
         }
     }

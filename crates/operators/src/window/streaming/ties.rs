@@ -1,13 +1,10 @@
 //! Orders the rows of a partition that have equal times, as a sort of the whole partition would.
 
-use std::collections::BTreeSet;
-use std::mem::replace;
-
 use cutwise_algebra::{Window, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, evaluate};
-use cutwise_types::simd::map_pairs;
 use cutwise_types::{Batch, ColumnData, Result, find_set_indexes};
 
+use crate::ordered::RepeatFinder;
 use crate::sort::{SortColumn, mark_changes, sort_rows};
 
 /// For each row of a batch, the first and the last row that equals it in the window's `order_by`.
@@ -22,10 +19,7 @@ pub(super) struct TieBreaker<'a> {
     reads_peers: bool,
     /// Whether rows of one partition and time may differ, or a call depends on ties.
     is_needed: bool,
-    /// The latest time of each partition.
-    last_times: Vec<i64>,
-    /// The latest row of each partition in the last batch with a tie. Other entries are arbitrary.
-    last_rows: Vec<u32>,
+    repeats: RepeatFinder,
 }
 
 impl<'a> TieBreaker<'a> {
@@ -38,14 +32,7 @@ impl<'a> TieBreaker<'a> {
                     || keys.clone().all(|key| key.as_column() != Some(field.id))
             });
         let columns = window.input.get_column_ids();
-        Self {
-            window,
-            columns,
-            reads_peers,
-            is_needed,
-            last_times: Vec::new(),
-            last_rows: Vec::new(),
-        }
+        Self { window, columns, reads_peers, is_needed, repeats: RepeatFinder::default() }
     }
 
     /// `rows` has all rows of its `times`, which are `None` for NULL, and `keys` has their partitions.
@@ -57,8 +44,11 @@ impl<'a> TieBreaker<'a> {
         key_count: usize,
         times: Option<&[i64]>,
     ) -> Result<Option<Peers>> {
-        let mut positions =
-            if self.is_needed { self.find_tied_rows(keys, key_count, times) } else { Vec::new() };
+        let mut positions = if self.is_needed {
+            self.repeats.find_rows(keys, key_count, times)
+        } else {
+            Vec::new()
+        };
         if positions.is_empty() {
             return Ok(None);
         }
@@ -93,49 +83,6 @@ impl<'a> TieBreaker<'a> {
             }
             list_peers(&positions, &is_first, rows.row_count)
         }))
-    }
-
-    /// Returns, in ascending order, the rows that equal another in their key and their time.
-    fn find_tied_rows(
-        &mut self,
-        keys: &[u32],
-        key_count: usize,
-        times: Option<&[i64]>,
-    ) -> Vec<u32> {
-        const MAX_SEARCH_COUNT: usize = 8;
-        let Some(times) = times else { return self.link_rows(keys, key_count, None) };
-        self.last_times.resize(key_count, i64::MIN);
-        let last_times = self.last_times.as_mut_slice();
-        let is_repeat = map_pairs(keys, times, move |key, time| {
-            replace(&mut last_times[key as usize], time) == time
-        });
-        let repeats = find_set_indexes(&is_repeat);
-        if repeats.len() > MAX_SEARCH_COUNT {
-            return self.link_rows(keys, key_count, Some(times));
-        }
-        let pairs = repeats.into_iter().filter_map(|row| {
-            let previous =
-                keys[..row as usize].iter().rposition(|&key| key == keys[row as usize])?;
-            Some([previous as u32, row])
-        });
-        Vec::from_iter(BTreeSet::from_iter(pairs.flatten()))
-    }
-
-    /// As [`Self::find_tied_rows`], in time that does not depend on the number of ties.
-    fn link_rows(&mut self, keys: &[u32], key_count: usize, times: Option<&[i64]>) -> Vec<u32> {
-        self.last_rows.resize(key_count, 0);
-        let mut is_tied = vec![false; keys.len()];
-        for (row, &key) in keys.iter().enumerate() {
-            let previous = replace(&mut self.last_rows[key as usize], row as u32) as usize;
-            let previous = previous.min(row);
-            if times.is_none_or(|times| times[previous] == times[row])
-                & (keys[previous] == key)
-                & (previous < row)
-            {
-                (is_tied[previous], is_tied[row]) = (true, true);
-            }
-        }
-        find_set_indexes(&is_tied)
     }
 }
 
