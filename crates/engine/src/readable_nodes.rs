@@ -38,7 +38,7 @@ pub struct ExcludedHomes {
     unreadable: NodeSet,
     /// No copy of them could be pinned.
     unavailable: NodeSet,
-    /// An earlier run saw no current copy of them. They count again only if they are readable.
+    /// An earlier run saw no current copy of them. A restarting node can seem readable for a moment.
     omitted: NodeSet,
 }
 
@@ -173,13 +173,13 @@ impl NodeSelection {
     pub fn get_seen_nodes(&self, node: &Node, catalog: &CatalogSnapshot) -> &SeenNodes {
         self.seen_nodes.get_or_init(|| {
             let state = self.get_link_state(node);
-            let unavailable =
-                node.unavailable_homes.list_homes(catalog).union(&self.excluded_homes.omitted);
+            let unavailable = node.unavailable_homes.list_homes(catalog);
+            let readable = list_readable_nodes(state).difference(&self.excluded_homes.omitted);
             let nodes = (catalog.topology.list_nodes())
-                .difference(&unavailable.difference(&list_readable_nodes(state)));
+                .difference(&unavailable.union(&self.excluded_homes.omitted).difference(&readable));
             let copied = nodes.iter().filter(|&home| are_copies_reachable(catalog, state, home));
             SeenNodes {
-                readable: list_readable_nodes(state).difference(&self.excluded_homes.list_homes()),
+                readable: readable.difference(&self.excluded_homes.list_homes()),
                 with_current_copy: NodeSet::from_iter(copied)
                     .difference(&self.excluded_homes.unavailable),
             }

@@ -40,6 +40,9 @@ impl RetryState {
                 .iter()
                 .all(|&candidate| link_state.get_reachable_nodes().contains(candidate))
         }));
+        if self.has_found_unreadable_home {
+            self.suspect_homes.extend(affected_homes.iter());
+        }
         let choices = affected_homes.iter().map(|home| {
             self.choose_host(
                 node,
@@ -55,8 +58,12 @@ impl RetryState {
                 unavailable_homes.insert(home);
                 continue;
             };
-            self.probed_hosts.insert(home, host);
+            self.probed_hosts.extend(self.suspect_homes.contains(home).then_some((home, host)));
             hosts.extend((host != home).then_some((home, host)));
+        }
+        if !unavailable_homes.is_empty() && !affected_homes.is_subset(&self.suspect_homes) {
+            self.has_found_unreadable_home = true;
+            return Box::pin(self.choose_hosts(node, catalog, homes, tables)).await;
         }
         (hosts, unavailable_homes)
     }

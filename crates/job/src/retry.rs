@@ -40,6 +40,9 @@ pub(crate) struct RetryState {
     pub suspect_homes: NodeSet,
     /// The hosts that have passed a probe since then.
     pub probed_hosts: BTreeMap<NodeId, NodeId>,
+    /// Whether every unhealthy home is a suspect. After a blackout many are unreadable, and a failed
+    /// job reports only the first.
+    pub has_found_unreadable_home: bool,
     pub has_lease_expired: bool,
     /// What each attempt pins and probes.
     pub snapshot_access: SnapshotAccess,
@@ -102,6 +105,7 @@ pub(crate) fn decide_retry(
         }
         Failure::Fault(Fault::Unreadable(home)) => {
             state.probed_hosts.remove(&home);
+            state.has_found_unreadable_home = true;
             is_delayed = !state.suspect_homes.insert(home);
         }
         Failure::Fault(fault @ (Fault::Disconnected | Fault::LeaseExpired)) => {

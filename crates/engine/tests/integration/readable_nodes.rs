@@ -340,10 +340,11 @@ async fn condition_that_does_not_prune_names_the_unreadable_nodes() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn query_of_the_current_copies_ends_while_nodes_keep_restarting_without_their_candidates() {
-    // Each spoke of the hub 0 is a line of two nodes. The first of them restarts alone.
-    const SPOKE_COUNT: usize = 14;
+const SPOKE_COUNT: usize = 14;
+
+/// Returns a clique of nine nodes, whose node 0 has spokes of two nodes that are off. Also returns the
+/// first node of each spoke, which cannot reconcile without the second.
+async fn start_with_dead_spokes() -> (TestCluster, impl Iterator<Item = usize>) {
     let first_nodes = (0..SPOKE_COUNT).map(|spoke| 9 + 2 * spoke);
     let core_pairs = (0..9).flat_map(|right| (0..right).map(move |left| (left, right)));
     let spoke_pairs = first_nodes.clone().flat_map(|first| [(0, first), (first, first + 1)]);
@@ -354,6 +355,20 @@ async fn query_of_the_current_copies_ends_while_nodes_keep_restarting_without_th
     sleep(Duration::from_secs(5)).await;
     (9..9 + 2 * SPOKE_COUNT).for_each(|index| cluster.crash_node(NodeId(index as u16)));
     sleep(Duration::from_secs(15)).await;
+    (cluster, first_nodes)
+}
+
+async fn measure_query_of_current_copies(cluster: &TestCluster) -> Duration {
+    let query = "SELECT sum(kw) FROM readings
+        WHERE cutwise_node IN (SELECT node FROM cutwise.nodes WHERE has_current_copy)";
+    let start_time = Instant::now();
+    assert_eq!(cluster.run_sql(NodeId(1), query).await.unwrap().format_rows(), ["7"]);
+    start_time.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_of_the_current_copies_ends_while_nodes_keep_restarting_without_their_candidates() {
+    let (cluster, first_nodes) = start_with_dead_spokes().await;
     let restart_nodes = async {
         for index in first_nodes {
             cluster.start_node(NodeId(index as u16)).await.unwrap();
@@ -362,12 +377,19 @@ async fn query_of_the_current_copies_ends_while_nodes_keep_restarting_without_th
     };
     let run_query = async {
         sleep(Duration::from_millis(700)).await;
-        let query = "SELECT sum(kw) FROM readings
-            WHERE cutwise_node IN (SELECT node FROM cutwise.nodes WHERE has_current_copy)";
-        let start_time = Instant::now();
-        assert_eq!(cluster.run_sql(NodeId(1), query).await.unwrap().format_rows(), ["7"]);
-        start_time.elapsed()
+        measure_query_of_current_copies(&cluster).await
     };
     let ((), elapsed) = tokio::join!(restart_nodes, run_query);
     assert!(elapsed < Duration::from_secs(2), "{elapsed:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_of_the_current_copies_finds_all_unavailable_homes_at_once() {
+    let (cluster, first_nodes) = start_with_dead_spokes().await;
+    for index in first_nodes {
+        cluster.start_node(NodeId(index as u16)).await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    let elapsed = measure_query_of_current_copies(&cluster).await;
+    assert!(elapsed < Duration::from_secs(1), "{elapsed:?}");
 }
