@@ -45,7 +45,10 @@ pub use identity::{
 pub use name_locks::{DroppedName, NameLocks};
 pub use placement::MAX_CANDIDATE_COUNT;
 pub use recovery_state::{Handover, RecoveryChange, RecoveryState};
-pub use replicated::*;
+pub use replicated::{
+    ReplicatedChange, ReplicatedTable, ReplicatedTables, Run, RunFile, TableVersion, TableVersions,
+    WindowPosition, WindowState,
+};
 pub use restore_points::{RestorePoint, RestorePointChange, SnapshotContents};
 pub use seed_record::{SeedRecord, SeededFragment};
 pub use snapshot::{CatalogSnapshot, Role, ScramVerifier, Seal, View};

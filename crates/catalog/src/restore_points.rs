@@ -31,6 +31,8 @@ pub struct SnapshotContents {
     /// The homes that may have lacked acknowledged writes.
     pub incomplete_homes: NodeSet,
     pub tables: BTreeMap<TableId, TableConstraints>,
+    /// The replicated ones of `tables` that were confirmed. A restore point has all.
+    pub replicated_versions: crate::TableVersions,
 }
 
 /// The properties of a table's rows that a plan may rely on, and that DDL can change.
@@ -55,16 +57,22 @@ pub enum RestorePointChange {
 impl SnapshotContents {
     /// Describes the snapshot `id` of the fragments on `homes`, which a job with `catalog` pins.
     pub fn new(id: SnapshotId, catalog: &CatalogSnapshot, homes: NodeSet) -> Self {
-        let tables = catalog.tables.values().filter(|table| {
-            !catalog.dropped_tables.contains_key(&table.id) && !table.is_replicated()
-        });
+        let tables =
+            catalog.tables.values().filter(|table| !catalog.dropped_tables.contains_key(&table.id));
         let tables = tables.map(|table| {
             let (primary_key, pinned_nodes) =
                 (table.primary_key.clone(), table.pinned_nodes.clone());
             (table.id, TableConstraints { primary_key, pinned_nodes })
         });
         let (nodes, incomplete_homes) = (catalog.list_started_nodes(), NodeSet::new());
-        Self { id, nodes, homes, incomplete_homes, tables: tables.collect() }
+        Self {
+            id,
+            nodes,
+            homes,
+            incomplete_homes,
+            tables: tables.collect(),
+            replicated_versions: BTreeMap::new(),
+        }
     }
 
     /// Returns why the snapshot cannot be read with the current definition `table`, if it cannot.
@@ -72,6 +80,9 @@ impl SnapshotContents {
         let Some(constraints) = self.tables.get(&table.id) else {
             return Some("did not exist under this name");
         };
+        if table.is_replicated() && !self.replicated_versions.contains_key(&table.id) {
+            return Some("was locked, or could not be confirmed by a majority of the voters,");
+        }
         if !table.primary_key.is_empty() && table.primary_key != constraints.primary_key {
             return Some("did not have its primary key");
         }
@@ -105,6 +116,7 @@ impl CatalogSnapshot {
         match *change {
             RestorePointChange::Create { ref name, ref contents, creation_time, expiry_time } => {
                 self.check_new_restore_point(name)?;
+                self.check_files_are_kept(&contents.replicated_versions)?;
                 let (contents, creation_version) = (contents.clone(), self.version + 1);
                 let created =
                     RestorePoint { contents, creation_version, creation_time, expiry_time };

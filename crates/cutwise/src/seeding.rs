@@ -48,6 +48,13 @@ pub fn list_fragment_files(
                 )
             })?;
             ensure!(
+                !table.is_replicated(),
+                "{}: table \"{}\" is replicated, and has no fragment to seed; remove the file, and \
+                 load it with `cutwise load` once the cluster runs",
+                path.display(),
+                table.name
+            );
+            ensure!(
                 table.pinned_nodes.as_ref().is_none_or(|nodes| nodes.contains(home)),
                 "{}: table \"{}\" is not pinned to node {}",
                 path.display(),

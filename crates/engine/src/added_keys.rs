@@ -20,8 +20,9 @@ impl Session {
         let names =
             Vec::from_iter(key.iter().map(|&index| quote_identifier(&table.columns[index].name)));
         let (list, has_null) = (names.join(", "), names.join(" IS NULL OR ") + " IS NULL");
+        let home = if table.is_replicated() { "current_node()" } else { "cutwise_node" };
         let text = format!(
-            "SELECT cutwise_node, {has_null} FROM public.{} GROUP BY cutwise_node, {list} \
+            "SELECT {home}, {has_null} FROM public.{} GROUP BY 1, {list} \
              HAVING count(*) > 1 OR {has_null} LIMIT 1",
             quote_identifier(&table.name)
         );

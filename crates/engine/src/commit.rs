@@ -62,8 +62,11 @@ impl Session {
         Ok(result)
     }
 
-    async fn commit_writes(&mut self, progress: &mut Progress) -> Result<()> {
+    pub(crate) async fn commit_writes(&mut self, progress: &mut Progress) -> Result<()> {
         self.confirm_commit_access().await?;
+        if self.changes_replicated_tables() {
+            return Box::pin(self.commit_replicated_tables(progress)).await;
+        }
         if !self.transaction.writes.ddl.changes.is_empty() {
             return Box::pin(self.commit_schema_changes(progress)).await;
         }

@@ -178,7 +178,8 @@ impl Session {
         // A savepoint could not undo a spill, and DDL could still change the table.
         let can_spill = transaction.savepoints.is_empty()
             && (transaction.writes.catalog.is_none() || self.is_whole_transaction)
-            && table.id < FIRST_TEMPORARY_TABLE_ID;
+            && table.id < FIRST_TEMPORARY_TABLE_ID
+            && !table.is_replicated();
         if can_spill && (writes.is_spilled || writes.inserted_bytes >= SPILL_BYTES) {
             self.spill_rows(table).await?;
         }
@@ -275,6 +276,9 @@ impl Session {
         {
             return Ok(None);
         }
+        if deletion.table.is_replicated() {
+            return self.read_revision(table).await.map(Some);
+        }
         let guard = self.node.table_locks.suspend_expiry(table).await;
         self.transaction.expiry_guards.insert(table, guard);
         let replacement_count = self.node.table_locks.count_replacements(table).await;
@@ -296,8 +300,10 @@ impl Session {
         // that the offending statement fails.
         let checks_early = !self.is_whole_transaction
             || self.transaction.writes.catalog.is_some()
-            || table.id >= FIRST_TEMPORARY_TABLE_ID;
+            || table.id >= FIRST_TEMPORARY_TABLE_ID
+            || table.is_replicated();
         let writes = self.get_table_writes(table);
+        crate::replicated::check_buffered_size(writes)?;
         if table.primary_key.is_empty()
             || (on_conflict.is_none() && (!checks_early || writes.is_spilled))
         {

@@ -72,6 +72,14 @@ impl Session {
         };
         let tables: Vec<TableId> =
             stored_names.into_iter().map(find_table).collect::<Result<_>>()?;
+        let mut schemas = catalog.tables.values().filter(|schema| schema.is_replicated());
+        if let Some(schema) = schemas.clone().find(|schema| tables.contains(&schema.id)) {
+            let feature = format!("VACUUM FULL of the replicated table \"{}\"", schema.name);
+            return Err(Error::unsupported(feature));
+        } else if tables.is_empty() && schemas.next().is_some() {
+            self.warnings
+                .push("VACUUM FULL does not erase the deleted rows of replicated tables".into());
+        }
         let mut request = ErasureRequest {
             id: node.catalog.generate_id(),
             phase: Phase::Rows,

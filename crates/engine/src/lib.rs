@@ -39,6 +39,7 @@ mod readable_nodes;
 mod redefinitions;
 mod repeated_inserts;
 mod replica_controller;
+mod replicated;
 mod result;
 mod retention;
 mod role_leases;

@@ -10,6 +10,7 @@ use cutwise_catalog::{
 use cutwise_inference::{InferenceCache, SectionStore, initialize_modulus};
 use cutwise_operators::{NodeResources, SpillDirectory};
 use cutwise_query::{Admission, AdmissionLimits, Executor, ExecutorConfig};
+use cutwise_replicated::ReplicatedStore;
 use cutwise_storage::{Disk, Store};
 use cutwise_transport::{ClusterId, ClusterIdentity, Connector, Mesh, MeshConfig};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
@@ -121,6 +122,7 @@ pub struct Node {
     pub mesh: Mesh,
     pub catalog: Catalog,
     pub store: Store,
+    pub(crate) replicated: Arc<ReplicatedStore>,
     pub executor: Executor,
     pub resources: NodeResources,
     /// Cancelling it stops every task of the node at once, as a crash does.
@@ -201,11 +203,15 @@ impl Node {
             shutdown.clone(),
         )
         .await?;
+        let replicated =
+            ReplicatedStore::start(catalog.clone(), mesh.clone(), disk.clone(), shutdown.clone())
+                .await?;
         let admission = Admission::new(mesh.get_node(), config.admission_limits, config.seed);
         let executor_config = ExecutorConfig {
             mesh: mesh.clone(),
             catalog: catalog.clone(),
             store: store.clone(),
+            replicated: replicated.clone(),
             resources: resources.clone(),
             seed: config.seed,
         };
@@ -227,6 +233,7 @@ impl Node {
             mesh,
             catalog,
             store,
+            replicated,
             executor,
             resources,
             shutdown,

@@ -127,6 +127,9 @@ impl Session {
             Vec::from_iter(plan.list_scans().iter().map(|scan| (scan.table, scan.homes.clone())));
         let tables = Vec::from_iter(scans.iter().map(|&(table, _)| table));
         self.wait_for_table_locks(&tables).await?;
+        if records_reads {
+            self.record_revisions(&tables).await?;
+        }
         let homes = list_scanned_homes(&plan);
         let mut incomplete_homes = NodeSet::new();
         self.add_loss_warning(&homes, &incomplete_homes);
@@ -229,6 +232,9 @@ impl Session {
         &mut self,
         tables: &[TableId],
     ) -> Result<BTreeMap<TableId, TableSnapshot>> {
+        if tables.iter().any(|&table| self.is_replicated(table)) {
+            return Box::pin(self.pin_with_replicated_tables(tables)).await;
+        }
         let tables: Vec<_> =
             tables.iter().copied().filter(|&table| table < FIRST_PROVISIONAL_TABLE_ID).collect();
         if let Some(snapshots) = Box::pin(self.pin_snapshot_fragments(&tables)).await? {
@@ -342,6 +348,7 @@ impl Session {
             plan,
             catalog: self.get_base_catalog(),
             view_names: self.bound_views.lock().iter().cloned().collect(),
+            replicated_versions: self.get_fixed_replicated_versions(),
             origin,
             unavailable_homes: Default::default(),
             submission_time: (self.node.config.wall_clock)(),

@@ -55,6 +55,10 @@ impl Redefinitions {
                     is_read || changed.has_relation(&old.name)
                 }
             };
+            // The write window of a replicated table does the work of a lock.
+            if old.is_replicated() {
+                continue;
+            }
             let adds_key = new.is_some_and(|new| new.primary_key != old.primary_key);
             result.names.extend((changes_names || adds_key).then(|| old.name.clone()));
             result.keyed_tables.extend(adds_key.then_some(old.id));

@@ -216,7 +216,7 @@ impl Session {
     ) -> Vec<EarlierRows> {
         if target != InsertHome::Connected
             || table.primary_key.is_empty()
-            || table.pinned_nodes.as_ref().is_some_and(|homes| homes.len() == 1)
+            || table.pinned_nodes.as_ref().is_some_and(|homes| homes.len() <= 1)
             || table.id >= FIRST_PROVISIONAL_TABLE_ID
             || self.login.is_none()
             || self.get_settings().has_value(SCOPE, "local")

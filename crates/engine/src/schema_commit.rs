@@ -20,6 +20,7 @@ use crate::abandoned_transactions::CommitRegistration;
 use crate::commit::Progress;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::redefinitions::Redefinitions;
+use crate::replicated::list_written_names;
 use crate::settings::UNAVAILABLE_TIMEOUT;
 
 impl Session {
@@ -106,6 +107,7 @@ impl Session {
                 locks.local_names.insert(name.clone());
             }
         }
+        locks.new_names.extend(list_written_names(&writes.ddl).filter(|_| is_delegated));
         locks
     }
 

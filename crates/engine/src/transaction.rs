@@ -53,6 +53,8 @@ pub struct Transaction {
     /// The rows of each fragment that a write has read, or any statement after DDL. `None` if two reads
     /// differed. A rollback to a savepoint keeps it, because the client may have the rows.
     pub read_fragments: BTreeMap<(TableId, NodeId), Option<RowSummary>>,
+    /// The revision of each replicated table at the first such read.
+    pub read_revisions: BTreeMap<TableId, u64>,
     /// The started nodes at the first of those reads, for each table. It omitted any other home.
     pub started_nodes: BTreeMap<TableId, NodeSet>,
     /// Expects the definitions that those tables and their views had at that read. It has no changes.

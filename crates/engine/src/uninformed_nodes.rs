@@ -52,7 +52,7 @@ fn describe_outdated_state(change: &CatalogChange, base: &CatalogSnapshot) -> Op
             grantee.as_ref().is_none_or(|name| base.roles.contains_key(name)).then_some(ACCESS)
         }
         AddColumn { table_name: name, .. } | DropTable { name, .. } => {
-            base.has_relation(name).then_some("definitions")
+            base.get_table(name).filter(|table| !table.is_replicated()).map(|_| "definitions")
         }
         _ => None,
     }

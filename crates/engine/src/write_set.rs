@@ -77,6 +77,7 @@ pub struct TableWrites {
     /// Whether any row was inserted, even if it was spilled or deleted since.
     pub has_insertions: bool,
     /// Set by a deletion of all rows: how many replacements of the fragment preceded its snapshot.
+    /// For a replicated table it is the revision.
     pub replacement_count: Option<u64>,
     /// No live committed row below this id has the key of an indexed row.
     checked_row_id: CheckedRowId,

@@ -50,6 +50,8 @@ pub struct Job<'a> {
     pub homes: NodeSet,
     /// Each table to pin, with the row count above which the program is not worth running.
     pub tables: Vec<(TableId, u64)>,
+    /// The replicated tables of the program, which are not among `tables`.
+    pub replicated_read: Option<Arc<cutwise_replicated::ReplicatedRead>>,
     pub view_names: &'a [String],
     /// Whether the fragments' snapshots must be consistent with each other.
     pub is_fenced: bool,
@@ -210,6 +212,9 @@ async fn coordinate_job(
                     leases.end_pins(node)?;
                     job.validate_pins(&report)?;
                     job.validate_catalog(node, report.catalog_version).await?;
+                    if !header.is_resumption() {
+                        job.confirm_replicated_tables().await?;
+                    }
                     (output.replica_reads, is_pinned) = (report.replica_reads, true);
                     output.incomplete_homes = report.incomplete_homes;
                     output.row_summaries = report.row_summaries;

@@ -28,6 +28,7 @@ mod pins;
 mod program_cache;
 mod rank;
 mod registry;
+mod replicated;
 mod requests;
 mod resumption;
 mod retained;

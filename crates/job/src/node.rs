@@ -30,6 +30,7 @@ pub struct JobNodeConfig {
     pub mesh: Mesh,
     pub catalog: Catalog,
     pub store: Store,
+    pub replicated: Arc<cutwise_replicated::ReplicatedStore>,
     pub resources: NodeResources,
     /// Must differ between runs of a node, so that job identifiers are not reused.
     pub seed: u64,
@@ -51,6 +52,7 @@ pub struct JobNode {
     pub mesh: Mesh,
     pub catalog: Catalog,
     pub store: Store,
+    pub replicated: Arc<cutwise_replicated::ReplicatedStore>,
     pub resources: NodeResources,
     pub cache: Arc<ContentCache>,
     pub job_ids: JobIdGenerator,
@@ -85,6 +87,7 @@ impl JobNode {
             mesh: config.mesh,
             catalog: config.catalog,
             store: config.store,
+            replicated: config.replicated,
             resources: config.resources,
             load,
             messages: MessageCache(cache.clone()),

@@ -57,7 +57,8 @@ pub struct Rank {
     /// Whether an earlier job has run the same program on the same snapshot.
     pub is_resumption: bool,
     retained: Option<Arc<RetainedRank>>,
-    /// Only on the coordinator.
+    /// This and `events` are set only on the coordinator.
+    pub(crate) overlay: Option<SnapshotOverlay>,
     events: Option<mpsc::UnboundedSender<RootEvent>>,
 }
 
@@ -97,7 +98,22 @@ impl Rank {
 
     /// Whether the rank has pinned fragments, and is not only a relay.
     pub fn is_pinned(&self) -> bool {
-        !self.local.tables.is_empty()
+        self.homes.contains(self.id()) && !self.local.tables.is_empty()
+    }
+
+    /// Dropping either rank cancels the operators of both.
+    pub(crate) fn duplicate(&self) -> Self {
+        Self {
+            node: self.node.clone(),
+            catalog: self.catalog.clone(),
+            control_tree: self.control_tree.clone(),
+            homes: self.homes.clone(),
+            local: self.local.clone(),
+            retained: self.retained.clone(),
+            overlay: self.overlay.clone(),
+            events: self.events.clone(),
+            ..*self
+        }
     }
 
     /// Passes the job's result to the coordinator. Does nothing on other ranks.
@@ -299,6 +315,7 @@ impl RankTask {
             is_snapshot_retained: header.snapshot_access.get_read_id().is_some(),
             is_resumption: header.is_resumption(),
             retained: self.retained.clone(),
+            overlay: overlay.clone(),
             events,
         };
         let mut round = PinRound::new(communicator.open_channel(PIN_CHANNEL), &rank.control_tree);

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 
+use crate::replicated::{ReplicatedContents, ReplicatedSnapshot};
 use crate::requests::JobRequest;
 use crate::retained::list_other_copies;
 use crate::{
@@ -61,6 +62,7 @@ pub struct SnapshotRequest<'a> {
 /// The copies keep the snapshot while this exists, and for [`SNAPSHOT_LEASE`] at most afterwards.
 pub struct SnapshotLease {
     _renewal: DropGuard,
+    _replicated_contents: ReplicatedContents,
 }
 
 impl JobNode {
@@ -82,21 +84,22 @@ impl JobNode {
             }
         };
         let time_limit = unavailable_timeout.saturating_add(JOB_TIMEOUT);
-        let contents = tokio::time::timeout(time_limit, attempts).await.unwrap_or_else(|_| {
-            let message =
-                format!("faults ended each attempt to take a snapshot for {time_limit:?}");
-            Err(Error::new(SqlState::UNAVAILABLE, message))
-        })?;
+        let (contents, _replicated_contents) =
+            tokio::time::timeout(time_limit, attempts).await.unwrap_or_else(|_| {
+                let message =
+                    format!("faults ended each attempt to take a snapshot for {time_limit:?}");
+                Err(Error::new(SqlState::UNAVAILABLE, message))
+            })?;
         let token = self.shutdown.child_token();
         cutwise_runtime::spawn_task(&token, renew_lease(self.clone(), contents.clone()));
-        Ok((contents, SnapshotLease { _renewal: token.drop_guard() }))
+        Ok((contents, SnapshotLease { _renewal: token.drop_guard(), _replicated_contents }))
     }
 
     async fn attempt_snapshot(
         self: &Arc<Self>,
         request: &SnapshotRequest<'_>,
         retrier: &mut Retrier,
-    ) -> JobResult<SnapshotContents> {
+    ) -> JobResult<(SnapshotContents, ReplicatedContents)> {
         let catalog = self.catalog.get_snapshot();
         let check_reserved_tables = |catalog: &CatalogSnapshot| {
             if request.required_homes.is_some() || !catalog.has_reserved_tables() {
@@ -112,7 +115,10 @@ impl JobNode {
         // Each attempt has its own id, so that no home is pinned twice under one.
         let id = SnapshotId(self.catalog.generate_id());
         let mut contents = SnapshotContents::new(id, &catalog, homes.intersection(&nodes));
-        let tables = Vec::from_iter(contents.tables.keys().copied());
+        let tables = Vec::from_iter(
+            contents.tables.keys().copied().filter(|&id| !catalog.is_replicated(id)),
+        );
+        let replicated = ReplicatedSnapshot::begin(self, &catalog).await;
         let (hosts, unavailable_homes) =
             retrier.choose_hosts(&catalog, &contents.homes, &tables).await;
         let awaited_homes = unavailable_homes.intersection(required_homes);
@@ -131,6 +137,7 @@ impl JobNode {
             hosts,
             homes: contents.homes.clone(),
             tables: tables.iter().map(|&table| (table, u64::MAX)).collect(),
+            replicated_read: None,
             view_names: &[],
             is_fenced: true,
             read_filter: Default::default(),
@@ -159,7 +166,10 @@ impl JobNode {
             return Err(Stale::Catalog(current.version).into());
         }
         contents.incomplete_homes.extend(output.incomplete_homes);
-        Ok(contents)
+        let replicated =
+            replicated.confirm_contents(&catalog, request.required_homes.is_none()).await?;
+        contents.replicated_versions = catalog.replicated.list_versions(replicated.keys().copied());
+        Ok((contents, replicated))
     }
 
     pub(crate) async fn pin_rows(

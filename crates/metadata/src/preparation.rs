@@ -30,8 +30,8 @@ const CONCURRENT_INDEX_COUNT: usize = 4;
 pub async fn prepare_all_metadata(metadata: &Arc<Metadata>) -> Result<()> {
     metadata.persistence.wait_until_restored().await;
     let catalog = metadata.node.catalog.get_snapshot();
-    let metadata_keys =
-        Vec::from_iter(catalog.tables.values().map(|schema| MetadataKey::Table(schema.id)));
+    let schemas = catalog.tables.values().filter(|schema| !schema.is_replicated());
+    let metadata_keys = Vec::from_iter(schemas.map(|schema| MetadataKey::Table(schema.id)));
     let refresh_table = |metadata_key: MetadataKey| async move {
         obtain_publication(
             metadata,

@@ -269,6 +269,7 @@ impl RefreshJobs<'_> {
             hosts,
             homes: homes.difference(&unavailable_homes),
             tables: tables.iter().map(|&table| (table, u64::MAX)).collect(),
+            replicated_read: None,
             view_names: &[],
             is_fenced: false,
             read_filter: Default::default(),

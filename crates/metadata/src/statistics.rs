@@ -55,7 +55,8 @@ pub struct StatisticsView {
 
 impl Statistics for StatisticsView {
     fn get_table(&self, table: TableId) -> Option<Arc<TableStatistics>> {
-        self.metadata.get_table(table)
+        let replicated = self.metadata.node.replicated.get_statistics(table);
+        replicated.or_else(|| self.metadata.get_table(table))
     }
 
     fn get_setup_share(&self) -> f64 {

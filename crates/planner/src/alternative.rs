@@ -136,6 +136,10 @@ impl Planner<'_> {
         }
         let statistics = self.context.statistics.get_table(scan.table);
         let mut profile = profile_scan(scan, statistics.as_ref(), self.names.allocate_index());
+        if self.is_replicated(scan.table) {
+            // Neither a holder index nor a lookup covers such a table.
+            profile.columns.iter_mut().for_each(|column| column.origin = Origin::Unknown);
+        }
         self.estimator.match_factors.apply_to_scan(&mut profile);
         self.estimator.apply_holder_counts(&mut profile);
         let nodes = Rc::new(scan.homes.clone());

@@ -100,6 +100,8 @@ pub struct PlannerOptions {
     pub key_directory: bool,
     /// Merges partials at every hop. Otherwise only the sink merges them.
     pub in_network_merging: bool,
+    /// Reads a replicated table on the nodes that need its rows. Otherwise only the coordinator does.
+    pub replicated_copies: bool,
     /// Allows key filters.
     pub semijoin_reduction: bool,
     /// Passes key filters between tables before they are joined.
@@ -149,6 +151,7 @@ impl Default for PlannerOptions {
             holder_index: true,
             key_directory: true,
             in_network_merging: true,
+            replicated_copies: true,
             semijoin_reduction: true,
             filter_passes: true,
             hashed_key_filters: true,

@@ -84,6 +84,9 @@ impl Planner<'_> {
             return input.clone();
         }
         self.search.exchanges.get_or_create(input, Receivers::Sink(sink), || {
+            if let Some(copy) = self.copy_replicated_rows(input, &Rc::new(NodeSet::single(sink))) {
+                return copy;
+            }
             let gathered =
                 self.omit_derived_columns(input, &[], |input| self.create_reduce(input, sink));
             (self.redirect_reduce(input, sink))
@@ -208,6 +211,9 @@ impl Planner<'_> {
                 nodes: receivers.clone(),
                 ..PlanAlternative::clone(input)
             })];
+        }
+        if let Some(copy) = self.copy_replicated_rows(input, receivers) {
+            return vec![copy];
         }
         let Some(root) = input.get_only_node() else {
             let sinks = self.list_sinks(receivers).into_iter();

@@ -46,6 +46,7 @@ pub(crate) struct QueryRun<'a> {
     pub(crate) request: &'a QueryRequest,
     pub(crate) homes: NodeSet,
     pub(crate) tables: Vec<TableId>,
+    pub(crate) replicated_read: Option<Arc<cutwise_replicated::ReplicatedRead>>,
     pub(crate) retrier: Retrier<PlanFeedback>,
     pub(crate) admission: &'a Arc<Admission>,
     /// Equal for queries that differ only in their literals.
@@ -106,7 +107,7 @@ async fn record_wait<T>(
 impl<'a> QueryRun<'a> {
     pub fn new(executor: &'a ExecutorState, request: &'a QueryRequest, mode: Mode) -> Self {
         let (node, options) = (&executor.node, &request.options);
-        let scans = request.plan.list_scans();
+        let scans = request.list_fragment_scans();
         let homes = scans.iter().fold(NodeSet::new(), |homes, scan| homes.union(&scan.homes));
         let tables: BTreeSet<TableId> = scans.iter().map(|scan| scan.table).collect();
         // The time limit bounds the number of attempts.
@@ -133,6 +134,7 @@ impl<'a> QueryRun<'a> {
             tables: tables.into_iter().collect(),
             retrier: Retrier::new(node.clone(), priority, limits, feedback)
                 .with_snapshot(options.snapshot.filter(|_| !matches!(mode, Mode::Setup { .. }))),
+            replicated_read: request.create_replicated_read(node, mode),
             shape: compute_shape(&request.plan),
             route_seed: node.draw_random(),
             hosts: ReplicaHosts::new(),
@@ -244,6 +246,10 @@ impl<'a> QueryRun<'a> {
         }
         let catalog = self.node.catalog.get_snapshot();
         check_binding(self.request, &catalog, &self.tables)?;
+        if let Some(read) = &self.replicated_read {
+            check_binding(self.request, &catalog, read.get_tables())?;
+            read.begin_attempt(&catalog).await?;
+        }
         let start_time = Instant::now();
         let resuming_hosts = self.retrier.choose_resuming_hosts(&catalog).await;
         let resumed_attempt = self.latest_attempt.clone().filter(|_| resuming_hosts.is_some());
@@ -435,6 +441,9 @@ impl<'a> QueryRun<'a> {
         };
         let program = QueryProgram {
             root: plan.root.clone(),
+            replicated_versions: (self.replicated_read.as_ref())
+                .map(|read| read.list_versions(&attempt.catalog))
+                .unwrap_or_default(),
             routes: plan.routes[1..].iter().map(encode_route).collect::<Result<_>>()?,
             central_tree: central_tree.map(encode_tree).transpose()?,
             indexes: attempt.indexes.clone(),
@@ -467,6 +476,7 @@ impl<'a> QueryRun<'a> {
                 .iter()
                 .map(|&table| (table, self.compute_row_limit(table)))
                 .collect(),
+            replicated_read: self.replicated_read.clone(),
             view_names: &self.request.view_names,
             is_fenced: !matches!(mode, Mode::Setup { .. }),
             read_filter: derive_read_filter(options.narrows_fences.then_some(&self.request.plan)),

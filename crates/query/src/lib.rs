@@ -16,6 +16,7 @@ mod planning;
 mod preparation;
 mod read_filter;
 mod replanning;
+mod replicated;
 mod search;
 mod setup;
 mod sharing;
@@ -50,6 +51,8 @@ pub struct QueryRequest {
     pub catalog: Arc<CatalogSnapshot>,
     /// The views that were expanded into `plan`.
     pub view_names: Vec<String>,
+    /// `None` selects the current version of each replicated table.
+    pub replicated_versions: Option<cutwise_catalog::TableVersions>,
     pub origin: QueryOrigin,
     /// Microseconds on the wall clock. Older queries are served first; no answer depends on it.
     pub submission_time: i64,

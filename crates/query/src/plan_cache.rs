@@ -168,11 +168,17 @@ impl QueryRun<'_> {
         let parameter_bytes = encode_message(&template.parameters).len();
         let count_rows =
             |&table| self.metadata.get_table(table).map_or(0.0, |table| table.row_count as f64);
+        let versions = self.replicated_read.as_ref().map(|read| read.list_versions(input.catalog));
+        let versions = versions.unwrap_or_default();
         let row_counts = (self.tables.iter().map(count_rows))
+            .chain(versions.values().map(|version| version.count_stored_rows() as f64))
             .chain(input.scans.iter().map(|scan| scan.assumed_row_count))
             .chain(sizes.scan_sizes.iter().flatten().map(|size| size.row_count));
-        let schemas =
-            self.tables.iter().map(|&table| input.catalog.get_table_by_id(table).cloned());
+        let schemas = self
+            .tables
+            .iter()
+            .chain(versions.keys())
+            .map(|&table| input.catalog.get_table_by_id(table).cloned());
         (bytes.len() + parameter_bytes <= MAX_KEY_BYTES).then(|| SearchKey {
             digest: compute_digest(&bytes),
             template,

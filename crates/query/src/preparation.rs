@@ -31,6 +31,7 @@ impl QueryRequest {
             plan,
             catalog,
             view_names: Vec::new(),
+            replicated_versions: None,
             origin: QueryOrigin {
                 export_progress: Default::default(),
                 process_id: 0,

@@ -102,12 +102,15 @@ impl QueryRun<'_> {
         view: &MeshView,
         setup_policy: SetupPolicy,
     ) -> SearchInput<'a> {
+        let mut scans =
+            list_filtered_scans(&self.request.plan, &|table| self.metadata.get_table(table));
+        scans.retain(|filtered| !self.request.catalog.is_replicated(filtered.scan.table));
         SearchInput {
             catalog,
             graph: Arc::new(view.build_loaded_graph(&self.node.mesh.get_link_state())),
             view_id: view.id,
             statistics: Arc::new(StatisticsView { metadata: self.metadata.clone(), setup_policy }),
-            scans: list_filtered_scans(&self.request.plan, &|table| self.metadata.get_table(table)),
+            scans,
         }
     }
 
@@ -167,6 +170,7 @@ impl QueryRun<'_> {
         let sizes = sizes.add_feedback(feedback);
         let mut options = self.request.options.clone();
         options.planner.speculative_arithmetic = feedback.allows_speculative_arithmetic;
+        options.planner.replicated_copies &= self.request.overlay.is_none();
         options.planner.eager_aggregation = feedback.allows_eager_aggregation;
         options.planner.holder_index &= feedback.allows_key_locality;
         options.planner.key_directory &= feedback.allows_key_locality;

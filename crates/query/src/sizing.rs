@@ -103,6 +103,7 @@ impl QueryRun<'_> {
                 hosts,
                 homes,
                 tables,
+                replicated_read: None,
                 view_names: &[],
                 is_fenced: false,
                 read_filter: Default::default(),

@@ -13,6 +13,7 @@ pub enum PlantedFault {
     NarrowFence,
     UncheckedRegistration,
     LateJoin,
+    SkippedLeaseWait,
     TrustedLogCopy,
     WrongVersion,
 }
@@ -42,6 +43,7 @@ mod selection {
         ("narrow-fence", PlantedFault::NarrowFence),
         ("unchecked-registration", PlantedFault::UncheckedRegistration),
         ("late-join", PlantedFault::LateJoin),
+        ("skipped-lease-wait", PlantedFault::SkippedLeaseWait),
         ("trusted-log-copy", PlantedFault::TrustedLogCopy),
         ("wrong-version", PlantedFault::WrongVersion),
     ];

@@ -12,6 +12,7 @@ mod faults;
 mod membership;
 mod model;
 mod orphans;
+mod replicated_history;
 mod rollback;
 mod scenario;
 mod soak;

@@ -55,6 +55,11 @@ fn joins_stay_exact_while_new_keys_are_registered() {
 }
 
 #[test]
+fn replicated_tables_keep_the_promises() {
+    check_simulation("--schedule=replicated-tables --seed-count=24");
+}
+
+#[test]
 fn shared_runs_keep_the_promises_of_each_statement() {
     check_simulation("--schedule=shared-runs --seed-count=24");
 }
@@ -87,6 +92,7 @@ fn each_planted_fault_is_caught() {
         ("missing-fence", "", "not one snapshot"),
         ("narrow-fence", " --schedule=narrow-fences", "not one snapshot"),
         ("unchecked-registration", " --schedule=new-keys", "wrong answer"),
+        ("skipped-lease-wait", " --schedule=replicated-tables", "lacks acknowledged write"),
         ("late-join", " --schedule=shared-runs", "lacks acknowledged write"),
         ("trusted-log-copy", " --schedule=absent-node", "lacks acknowledged write"),
         ("wrong-version", "", "not one snapshot"),

@@ -100,6 +100,12 @@ impl Session {
         if !self.transaction.is_repeatable_read || scans.is_empty() {
             return Ok(None);
         }
+        if self.transaction.snapshot.is_some() {
+            scans
+                .iter_mut()
+                .filter(|scan| self.is_replicated(scan.0))
+                .for_each(|scan| scan.1 = NodeSet::new());
+        }
         let homes = scans.iter().fold(NodeSet::new(), |all, (_, homes)| all.union(homes));
         // The statement can start again without the homes that it has selected through `cutwise.nodes`.
         let seen_nodes = self.node_selection.find_seen_nodes();

@@ -39,10 +39,8 @@ pub fn list_tables(catalog: &CatalogSnapshot) -> CatalogRelation {
     TableBuilder::new(catalog.tables.keys().chain(catalog.views.keys()))
         .add_column("table_name", |name| name.to_string())
         .add_column("nodes", |name| {
-            Some(join_names(
-                &catalog.topology,
-                catalog.get_table(name)?.pinned_nodes.as_ref()?.iter(),
-            ))
+            let table = catalog.get_table(name).filter(|table| !table.is_replicated())?;
+            Some(join_names(&catalog.topology, table.pinned_nodes.as_ref()?.iter()))
         })
         .add_column("retention_column", |name| Some(get_retention(name)?.0))
         .add_column("retention", |name| {
@@ -50,6 +48,14 @@ pub fn list_tables(catalog: &CatalogSnapshot) -> CatalogRelation {
         })
         .add_column("view_definition", |&name| Some(catalog.views.get(name)?.query_sql.clone()))
         .add_column("oid", |name| compute_oid(name))
+        .add_column("distribution", |name| {
+            let is_replicated = catalog.get_table(name)?.is_replicated();
+            Some(if is_replicated { "replicated" } else { "fragmented" }.to_owned())
+        })
+        .add_column("replicated_bytes", |name| {
+            let table = catalog.replicated.tables.get(&catalog.get_table(name)?.id)?;
+            Some(table.version.iterate_files().map(|file| file.byte_count as i64).sum::<i64>())
+        })
         .build()
 }
 

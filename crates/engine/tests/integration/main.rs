@@ -51,6 +51,7 @@ mod readable_nodes;
 mod repeated_inserts;
 mod replacements;
 mod replica_changes;
+mod replicated_tables;
 mod requests;
 mod restricted_views;
 mod resumption;

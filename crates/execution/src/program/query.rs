@@ -38,6 +38,7 @@ const MAX_INLINE_DECODED_BYTES: usize = 32 << 10;
 #[derive(Serialize, Deserialize)]
 pub struct QueryProgram {
     pub root: Plan,
+    pub replicated_versions: cutwise_catalog::TableVersions,
     /// The encoded trees and weights of each route but the control route.
     pub routes: Vec<Vec<(Bytes, u8)>>,
     /// Has the members of the control tree and less depth. `None` selects the control tree.
@@ -90,6 +91,16 @@ impl QueryProgram {
         rank: &Rank,
         communicator: &Communicator,
     ) -> JobResult<()> {
+        let mut versions = self.replicated_versions.clone();
+        versions.retain(|&table, _| {
+            let mut scans = self.root.list_scans().into_iter();
+            scans.any(|scan| scan.table == table && scan.homes.contains(rank.id()))
+        });
+        let extended_rank = match versions.is_empty() {
+            true => None,
+            false => Some(Box::new(Box::pin(rank.load_replicated_tables(&versions)).await?)),
+        };
+        let rank = extended_rank.as_deref().unwrap_or(rank);
         let profiler = Profiler::new(self.is_profiled.then_some(&self.root));
         self.evaluate_plan(executor, rank, &profiler, communicator).await?;
         for &(name, share) in &self.slice_fills {

@@ -19,6 +19,7 @@ pub mod prefix_join;
 pub mod prepared_slices;
 pub mod reconciliation;
 pub mod recursion;
+pub mod replicated;
 pub mod shuffle;
 pub mod sort;
 pub mod top_groups;

@@ -9,6 +9,7 @@ mod new_keys;
 mod operations;
 mod outages;
 mod recovery;
+mod replicated_tables;
 mod schedules;
 mod shared_runs;
 mod snapshots;
@@ -69,6 +70,8 @@ pub enum Schedule {
     NarrowFences,
     /// Transactions and restore points. No seed selects it.
     Snapshots,
+    /// No seed selects it.
+    ReplicatedTables,
     /// Nodes restart with `cluster_id` in their topology file. No seed selects it.
     RecoveryWithClusterId,
     /// A recovery that begins with backups on the disks of a write. No seed selects it.
@@ -93,6 +96,7 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
         Schedule::General => scenario.run_schedule().await,
         Schedule::Outage => scenario.run_outage_schedule().await,
         Schedule::AbsentNode => scenario.run_absent_node_schedule().await,
+        Schedule::ReplicatedTables => scenario.run_replicated_schedule().await,
         Schedule::NewKeys => scenario.run_new_key_schedule().await,
         Schedule::NarrowFences => scenario.run_narrow_fence_schedule().await,
         Schedule::Snapshots => scenario.run_snapshot_schedule().await,

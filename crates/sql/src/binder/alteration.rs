@@ -39,7 +39,7 @@ impl Binder<'_> {
                 self.apply_table_options(options, &mut schema)?;
                 reject_features(&[(
                     schema.pinned_nodes != table.pinned_nodes,
-                    "changing a table's nodes",
+                    "changing a table's nodes or distribution",
                 )])?;
                 let mut has_period = false;
                 for option in options {

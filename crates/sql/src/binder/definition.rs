@@ -129,8 +129,11 @@ impl Binder<'_> {
             reject_features(&[(has_options, "an option of a temporary table")])?;
             schema.pinned_nodes = Some(NodeSet::single(self.context.get_current_node()));
         }
-        let is_home =
-            schema.pinned_nodes.iter().all(|homes| homes.contains(self.context.get_current_node()));
+        let is_home = schema.is_replicated()
+            || schema
+                .pinned_nodes
+                .iter()
+                .all(|homes| homes.contains(self.context.get_current_node()));
         reject_features(&[(
             source.is_some() && !is_home,
             "CREATE TABLE AS without a fragment on the connected node",
@@ -324,19 +327,34 @@ impl Binder<'_> {
     ) -> Result<()> {
         let (mut column, mut period) =
             schema.retention.as_ref().map(|old| (old.column, old.period)).unzip();
+        let (mut nodes, mut is_replicated) = (None, schema.is_replicated());
         for option in options {
             let (name, text) = &self.bind_option(option)?;
             match name.as_str() {
-                "nodes" => schema.pinned_nodes = Some(self.parse_node_list(text)?),
+                "nodes" => nodes = Some(self.parse_node_list(text)?),
+                "distribution" if text.eq_ignore_ascii_case("replicated") => is_replicated = true,
+                "distribution" => {
+                    return Err(Error::invalid_parameter(format!(
+                        "distribution is {}, expected 'replicated'; omit it for a table with fragments",
+                        quote_literal(text)
+                    )));
+                }
                 "retention_column" => column = Some(find_column_index(schema, text)?),
                 "retention" => period = parse_retention(text)?,
                 name => {
                     return Err(Error::invalid_parameter(format!(
-                        "unrecognized table option \"{name}\"; the options are nodes, retention and retention_column"
+                        "unrecognized table option \"{name}\"; the options are distribution, nodes, retention and retention_column"
                     )));
                 }
             }
         }
+        let has_fragment_option = nodes.is_some() || column.is_some() || period.is_some();
+        reject_features(&[(
+            is_replicated && has_fragment_option,
+            "a replicated table with nodes or a retention",
+        )])?;
+        schema.pinned_nodes =
+            nodes.or(is_replicated.then(NodeSet::new)).or(schema.pinned_nodes.take());
         schema.retention = match (column, period) {
             (None, None) => None,
             (Some(column), Some(period))

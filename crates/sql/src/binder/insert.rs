@@ -95,7 +95,7 @@ impl Binder<'_> {
     /// A key is unique only within a fragment, so the row to update could be on another home.
     fn check_upsert_confinement(&self, table: &TableSchema) -> Result<()> {
         let homes = table.pinned_nodes.clone().unwrap_or_else(|| self.context.get_nodes());
-        if homes.len() == 1 || self.context.is_local_scope() || self.is_describing() {
+        if homes.len() <= 1 || self.context.is_local_scope() || self.is_describing() {
             return Ok(());
         }
         let remedy = "insert the row's home into the column cutwise_node";
@@ -109,6 +109,10 @@ impl Binder<'_> {
     ) -> Result<(Arc<TableSchema>, InsertHome)> {
         let table = self.find_table(name)?;
         self.check_table_privilege(&table, Privilege::Insert)?;
+        if table.is_replicated() {
+            reject_features(&[(has_home_column, "the column cutwise_node in a replicated table")])?;
+            return Ok((table, InsertHome::Connected));
+        }
         if has_home_column {
             return Ok((table, InsertHome::Column));
         }

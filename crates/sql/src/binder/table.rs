@@ -52,10 +52,11 @@ pub fn reject_duplicate_names<'a>(names: impl IntoIterator<Item = &'a String>) -
     }
 }
 
-/// `exprs` are the stored columns, followed by the home's name.
+/// `exprs` are the stored columns, followed by the home's name, which a replicated table lacks.
 fn build_table_scope(table: &TableSchema, name: &str, exprs: impl Iterator<Item = Expr>) -> Scope {
     let names = table.columns.iter().map(|column| column.name.as_str()).chain([HOME_COLUMN_NAME]);
-    let mut scope = Scope::new(Some(name), names.zip(exprs));
+    let column_count = table.columns.len() + usize::from(!table.is_replicated());
+    let mut scope = Scope::new(Some(name), names.zip(exprs).take(column_count));
     for (index, column) in scope.columns.iter_mut().enumerate() {
         column.is_hidden = table.columns.get(index).is_none_or(ColumnSchema::is_dropped);
     }
@@ -200,7 +201,9 @@ impl Binder<'_> {
     /// Reads the stored columns and the home's name from every fragment in the session's scope.
     pub(super) fn build_scan(&mut self, table: &TableSchema) -> (Scan, Scope) {
         let mut homes = table.pinned_nodes.clone().unwrap_or_else(|| self.context.get_nodes());
-        if self.context.is_local_scope() {
+        if table.is_replicated() {
+            homes = NodeSet::single(self.context.get_current_node());
+        } else if self.context.is_local_scope() {
             let nodes = NodeSet::single(self.context.get_current_node());
             self.barrier.narrowed_tables.extend((homes != nodes).then_some(table.id));
             homes = homes.intersection(&nodes);

@@ -96,6 +96,11 @@ impl From<ReplicatedChange> for CatalogChange {
 }
 
 impl TableVersion {
+    /// Includes the deleted rows.
+    pub fn count_stored_rows(&self) -> u64 {
+        self.runs.iter().map(|(_, run)| run.row_count).sum()
+    }
+
     pub fn iterate_files(&self) -> impl Iterator<Item = RunFile> {
         self.runs.iter().map(|(_, run)| run.file)
     }
@@ -136,7 +141,9 @@ impl CatalogSnapshot {
 
     /// Returns the files that every node must keep.
     pub fn list_referenced_files(&self) -> BTreeSet<RunFile> {
-        let versions = self.replicated.tables.values().map(|table| &table.version);
+        let snapshots = self.restore_points.values().map(|point| &point.contents);
+        let versions = (self.replicated.tables.values().map(|table| &table.version))
+            .chain(snapshots.flat_map(|contents| contents.replicated_versions.values()));
         let changes =
             self.prepared_transactions.values().flat_map(PreparedTransaction::get_changes);
         let prepared_files = changes.filter_map(|change| match change {
@@ -146,6 +153,23 @@ impl CatalogSnapshot {
             _ => None,
         });
         versions.flat_map(|version| version.iterate_files()).chain(prepared_files).collect()
+    }
+
+    /// Fails with 40001 if the nodes may have removed a file of `versions`.
+    pub(crate) fn check_files_are_kept(&self, versions: &TableVersions) -> Result<()> {
+        let referenced_files = self.list_referenced_files();
+        let is_kept = |file: RunFile| {
+            referenced_files.contains(&file)
+                || file.staged_version >= self.replicated.min_staged_version
+        };
+        match versions.iter().find(|(_, version)| !version.iterate_files().all(is_kept)) {
+            Some((&table, _)) => Err(self.create_table_conflict_error(table)),
+            None => Ok(()),
+        }
+    }
+
+    fn create_table_conflict_error(&self, table: TableId) -> Error {
+        create_conflict_error(self.get_table_by_id(table).map_or("", |table| &table.name))
     }
 
     pub(crate) fn apply_replicated_change(&mut self, change: &ReplicatedChange) -> Result<()> {
@@ -160,10 +184,7 @@ impl CatalogSnapshot {
             }
             ReplicatedChange::RequireWindow(position) => match replicated.find_window(position) {
                 Some(window) if *window != WindowState::Closed => *window = WindowState::Open,
-                _ => {
-                    let table = self.get_table_by_id(position.table);
-                    return Err(create_conflict_error(table.map_or("", |table| &table.name)));
-                }
+                _ => return Err(self.create_table_conflict_error(position.table)),
             },
             ReplicatedChange::CloseWindow(position) => {
                 if let Some(window) = replicated.find_window(position) {
