@@ -25,7 +25,7 @@ from schema import Schema, SchemaGenerator, format_schema, repeat_fact_rows
 from writes import WriteGenerator, get_default_write_rate
 
 # Raise it with any change to what a seed draws or to the reference time.
-GENERATOR_VERSION = 3
+GENERATOR_VERSION = 4
 FULL_SIZE_ROWS = 60_000_000
 MAX_REFERENCE_SECONDS = 30
 INTERACTIVE_REFERENCE_SECONDS = 1

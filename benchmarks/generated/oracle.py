@@ -34,6 +34,19 @@ class Oracle:
 
         Time is CPU time, so other load on the machine changes no reference time.
         """
+        result = self.time_query(sql, timeout_seconds)
+        if result is None or "LEFT JOIN" not in sql.upper():
+            return result
+        # If statistics show that the right side of a left join is empty, DuckDB 2.0.1 drops
+        # a LIMIT above the join, and EXISTS is then false.
+        self.connection.execute("SET disabled_optimizers = 'statistics_propagation'")
+        try:
+            checked = self.time_query(sql, None)
+        finally:
+            self.connection.execute("RESET disabled_optimizers")
+        return checked and TimedRows(checked.rows, result.cpu_seconds)
+
+    def time_query(self, sql: str, timeout_seconds: float | None) -> TimedRows | None:
         start_time = time.process_time()
         deadline = start_time + (timeout_seconds or self.timeout_seconds)
         is_finished = threading.Event()
