@@ -14,6 +14,7 @@ mod peak;
 mod plot;
 mod query;
 mod query_load;
+mod real_links;
 mod rounds;
 mod screens;
 mod shuffles;
@@ -27,7 +28,7 @@ use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPE | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [QUERY] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND ...] | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND ...] | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -65,7 +66,9 @@ async fn main() -> Result<()> {
             )
             .await
         }
-        ["trips", bundle, filter] => trips::measure_trips(bundle.as_ref(), filter).await,
+        ["trips", bundle, filter, ref settings @ ..] => {
+            trips::measure_trips(bundle.as_ref(), filter, settings).await
+        }
         ["screens", bundle, ref settings @ ..] => {
             screens::measure_screens(bundle.as_ref(), settings).await
         }

@@ -9,6 +9,7 @@ use cutwise_types::mix_bits;
 use itertools::Itertools;
 
 use crate::dataset::{Generator, Row, Table};
+use crate::real_links::{add_jitter_and_loss, draw_real_links};
 use crate::testbed::Testbed;
 
 const BACKGROUND_WORK_TIME: Duration = Duration::from_secs(60);
@@ -184,33 +185,39 @@ fn generate_tables(topology: &Topology, seed: u64, row_count: usize) -> Tables {
     tables
 }
 
-/// Runs the cases whose names contain one of `filters`, or all. A filter with `=` is a setting instead.
+/// Runs the cases whose names contain one of `filters`, or all. A filter with `=` is a setting instead,
+/// and `real_links` replaces some links by cellular and satellite ones.
 pub async fn measure_shuffles(
     topology: &Topology,
     seed: u64,
     row_count: usize,
     filters: &[&str],
 ) -> Result<()> {
-    let (settings, filters): (Vec<&str>, Vec<&str>) =
+    let (settings, mut filters): (Vec<&str>, Vec<&str>) =
         filters.iter().partition(|filter| filter.contains('='));
+    let has_real_links = filters.extract_if(.., |filter| *filter == "real_links").count() > 0;
+    let topology =
+        &if has_real_links { draw_real_links(topology, seed)? } else { topology.clone() };
     let is_selected =
         |case: &&Case| filters.is_empty() || filters.iter().any(|name| case.name.contains(name));
     let cases = CASES.iter().filter(is_selected).collect_vec();
     let mut tables = generate_tables(topology, seed, row_count);
     tables.retain(|name, _| cases.iter().any(|case| case.sql.contains(name)));
     let testbed = Testbed::start(topology, tables, seed).await?;
+    add_jitter_and_loss(&testbed.cluster.network, topology, seed);
     tokio::time::sleep(BACKGROUND_WORK_TIME).await;
     let coordinator = Generator::new(topology, !seed).choose_node();
-    println!("| Query | Rounds | Predicted | Bytes on the busiest link | On all links |");
-    println!("| --- | --: | --: | --: | --: |");
+    println!("| Query | Seconds | Rounds | Predicted | Bytes on the busiest link | On all links |");
+    println!("| --- | --: | --: | --: | --: | --: |");
     for case in cases {
         let evaluate = |tables: &Tables| vec![vec![(case.evaluate)(tables)]];
         let run = testbed.measure_sql(coordinator, case.sql, &settings, evaluate).await?;
         let prediction =
             run.outcome.map_or_else(|error| error.to_string(), |rounds| format!("{rounds:.0}"));
         println!(
-            "| {} | {:.0} | {prediction} | {} | {} |",
+            "| {} | {:.2} | {:.0} | {prediction} | {} | {} |",
             case.name,
+            run.seconds,
             run.rounds,
             run.link_bytes.values().max().unwrap_or(&0),
             run.link_bytes.values().sum::<u64>()

@@ -20,7 +20,7 @@ const IDLE_TIME: Duration = Duration::from_secs(3);
 
 pub struct Testbed {
     pub graph: Graph,
-    cluster: TestCluster,
+    pub cluster: TestCluster,
     tables: BTreeMap<String, Table>,
     /// By SQL text.
     expected_rows: RefCell<BTreeMap<String, Vec<Vec<i64>>>>,

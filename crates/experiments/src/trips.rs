@@ -44,8 +44,9 @@ pub async fn start_cluster(bundle: &Path) -> Result<TestCluster> {
     Ok(cluster)
 }
 
-/// Runs the queries whose shape or class contains one of the comma-separated `filters`.
-pub async fn measure_trips(bundle: &Path, filters: &str) -> Result<()> {
+/// Runs the queries whose shape or class contains, or whose id is, one of the comma-separated `filters`.
+/// Each of `settings` has the form `name=value`.
+pub async fn measure_trips(bundle: &Path, filters: &str, settings: &[&str]) -> Result<()> {
     let cluster = start_cluster(bundle).await?;
     let mut queries: Vec<Query> = read_records(&bundle.join(QUERIES_FILE))?;
     queries.retain(|query| {
@@ -53,11 +54,12 @@ pub async fn measure_trips(bundle: &Path, filters: &str) -> Result<()> {
         let mut pairs = names.cartesian_product(filters.split(','));
         !query.refusal_ok
             && query.expected.is_some()
-            && pairs.any(|(name, filter)| name.contains(filter))
+            && (pairs.any(|(name, filter)| name.contains(filter))
+                || filters.split(',').any(|filter| query.id == filter))
     });
     tokio::select! {
         biased;
-        result = run_queries(&cluster, &queries) => result,
+        result = run_queries(&cluster, &queries, settings) => result,
         result = run_writes(&cluster, read_records(&bundle.join(WRITES_FILE))?) => result,
     }
 }
@@ -119,17 +121,23 @@ pub fn check_answer(query: &Query, rows: &ResultSet) -> Result<()> {
 }
 
 /// Prints a table, and on the standard error each query's plan and trace.
-async fn run_queries(cluster: &TestCluster, queries: &[Query]) -> Result<()> {
+async fn run_queries(cluster: &TestCluster, queries: &[Query], settings: &[&str]) -> Result<()> {
     let graph = Graph::new(&cluster.genesis.topology);
     sleep(WRITE_LEAD_TIME).await;
     let mut samples: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let mut ratios = Vec::new();
     for query in queries {
         sleep(QUERY_INTERVAL).await;
-        let (mut session, start_time) = (open_session(cluster, &query.node)?, Instant::now());
+        let mut session = open_session(cluster, &query.node)?;
+        for setting in settings {
+            session.run_sql(&format!("SET cutwise.{setting}")).await?;
+        }
+        let start_time = Instant::now();
         let rows = match session.run_sql(&query.sql).await {
             Ok(result) => result.rows.context("a query has no rows")?,
             Err(error) => {
                 println!("Query {} failed: {error}", query.id);
+                ratios.push(f64::INFINITY);
                 continue;
             }
         };
@@ -164,10 +172,12 @@ async fn run_queries(cluster: &TestCluster, queries: &[Query]) -> Result<()> {
             .chain(steps);
         let limit_rounds = query.limit_seconds.map(|seconds| seconds / graph.get_round_seconds());
         let bound = query.bound_rounds.or(limit_rounds).unwrap_or(f64::NAN);
+        ratios.push(rounds / bound);
         eprintln!(
-            "{} on {}: {rounds:.1} rounds, bound {bound:.1}\n{}\n",
-            query.sql,
+            "Query {} on {}: {rounds:.1} rounds, bound {bound:.1}\n{}\n{}\n",
+            query.id,
             query.node,
+            query.sql,
             lines.format("\n")
         );
         samples.entry(query.shape.as_ref().unwrap_or(&query.class)).or_default().push([
@@ -189,6 +199,13 @@ async fn run_queries(cluster: &TestCluster, queries: &[Query]) -> Result<()> {
             "| {shape} | {} | {:.1} | {rounds:.1} | {bound:.1} | {message_count:.1} | {second_run_share:.2} |",
             samples.len(),
             samples[0][0]
+        );
+    }
+    ratios.sort_by(f64::total_cmp);
+    if let Some(greatest) = ratios.last() {
+        let [median, p90] = [50, 90].map(|percent| ratios[ratios.len() * percent / 100]);
+        println!(
+            "\nRounds over the bound: median {median:.2}, p90 {p90:.2}, greatest {greatest:.2}"
         );
     }
     Ok(())

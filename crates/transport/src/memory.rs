@@ -47,7 +47,8 @@ struct Faults {
     isolated_nodes: NodeSet,
     /// In bytes of the stream a second.
     rate_limits: BTreeMap<(NodeId, NodeId), f64>,
-    delays: BTreeMap<(NodeId, NodeId), Duration>,
+    /// Each call returns the delay of one write.
+    delays: BTreeMap<(NodeId, NodeId), Box<dyn FnMut() -> Duration + Send>>,
 }
 
 impl Faults {
@@ -131,7 +132,18 @@ impl MemoryNetwork {
 
     /// Makes the path from `source` to `destination` longer than the nodes expect.
     pub fn add_delay(&self, source: NodeId, destination: NodeId, delay: Duration) {
-        self.update_faults(|faults| faults.delays.insert((source, destination), delay));
+        self.add_varying_delay(source, destination, move || delay);
+    }
+
+    /// As [`Self::add_delay`], with a delay for each write. A write never overtakes an earlier one.
+    pub fn add_varying_delay(
+        &self,
+        source: NodeId,
+        destination: NodeId,
+        draw_delay: impl FnMut() -> Duration + Send + 'static,
+    ) {
+        let draw_delay = Box::new(draw_delay);
+        self.update_faults(|faults| faults.delays.insert((source, destination), draw_delay));
     }
 
     /// Makes later connections to `node` pass a proxy, which acknowledges all bytes at once.
@@ -299,8 +311,8 @@ impl AsyncWrite for MemoryStream {
             return Poll::Pending;
         }
         pipe.bytes.extend(bytes);
-        let delay = state.faults.delays.get(&pipe.direction);
-        pipe.delayed_writes.extend(delay.map(|&delay| (Instant::now() + delay, bytes.len())));
+        let delay = state.faults.delays.get_mut(&pipe.direction).map(|draw_delay| draw_delay());
+        pipe.delayed_writes.extend(delay.map(|delay| (Instant::now() + delay, bytes.len())));
         pipe.wake_ends();
         Poll::Ready(Ok(bytes.len()))
     }
