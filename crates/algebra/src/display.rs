@@ -194,7 +194,10 @@ impl Display for ExchangeKind {
                 let mode = if *is_streamed { " streamed" } else { "" };
                 write!(formatter, "Reduce route={route}{mode} {combine}")
             }
-            Self::Broadcast { route } => write!(formatter, "Broadcast route={route}"),
+            Self::Broadcast { route, is_streamed } => {
+                let mode = if *is_streamed { " streamed" } else { "" };
+                write!(formatter, "Broadcast route={route}{mode}")
+            }
             Self::ToHolders { keys, target, sender_offset, .. } => {
                 let mode = if sender_offset.is_some() { " others" } else { "" };
                 write!(formatter, "ToHolders{mode} {} of t{}", format_list(keys), target.table.0)

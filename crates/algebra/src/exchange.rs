@@ -63,7 +63,12 @@ pub enum ExchangeKind {
         is_streamed: bool,
     },
     /// Copies the rows of the only sender, the root of `route`, to every member of the route.
-    Broadcast { route: RouteIndex },
+    Broadcast {
+        route: RouteIndex,
+        /// If the input is a `Reduce`, whether its root forwards rows before it has all. Every member
+        /// then combines them again, so only sums may have equal values that are distinguishable.
+        is_streamed: bool,
+    },
     /// Copies each row to every node of `receivers` on which `target` has the row's `keys`. A
     /// sender that is a receiver also keeps all its rows. NULL keys match nothing.
     ///
@@ -110,7 +115,7 @@ pub struct Shuffle {
 /// Divides the first key of a [`Shuffle`] into ranges, each of which belongs to one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeyRanges {
-    /// Above 1, the key is an integer or a timestamp.
+    /// Above 1, the key is an integer, a date or a timestamp.
     pub width: i64,
     /// A row goes once to each receiver of the keys between its own plus either offset. They are
     /// ascending, differ by less than `width`, and are at most [`Self::MAX_OFFSET`] from 0.
@@ -180,4 +185,9 @@ pub struct Lookup {
     /// Rooted at the home of `scan`.
     pub route: RouteIndex,
     pub limit: SizeLimit,
+}
+
+impl Lookup {
+    /// A requester divides its keys into requests of at least this many.
+    pub const MIN_REQUEST_KEY_COUNT: usize = 2048;
 }

@@ -146,8 +146,13 @@ impl Communicator {
 
     /// Returns the next message from any rank, with its source.
     pub async fn receive_any<T: DeserializeOwned>(&self) -> Result<(NodeId, T)> {
+        let (source, payload) = self.receive_any_bytes().await;
+        Ok((source, decode_message(&payload)?))
+    }
+
+    pub async fn receive_any_bytes(&self) -> (NodeId, Bytes) {
         let message = self.receive_message(None).await;
-        Ok((message.source, decode_message(&message.payload)?))
+        (message.source, message.payload)
     }
 
     async fn receive_message(&self, source: Option<NodeId>) -> Message {

@@ -314,7 +314,7 @@ impl Planner<'_> {
             operator: Plan::Reference { id, fields },
             inputs: Vec::new(),
             nodes: value.nodes.clone(),
-            profile: Profile { partitioner: None, ..value.profile.project(&renames) },
+            profile: value.profile.project(&renames).leave_scope(),
             cost: Cost { latency_seconds: value.cost.latency_seconds, ..Cost::default() },
             shared_costs: SharedCosts::default(),
             lineage: value.lineage,
@@ -333,8 +333,7 @@ impl Planner<'_> {
     ) -> Rc<PlanAlternative> {
         let operator = Plan::Let { id, value: Box::default(), body: Box::default() };
         let inputs = vec![value.clone(), body.clone()];
-        // A directory is a shared value, which is not visible outside its `Let`.
-        let profile = Profile { partitioner: None, ..body.profile.clone() };
+        let profile = body.profile.clone().leave_scope();
         let alternative = self.create_alternative(operator, inputs, body.nodes.clone(), profile);
         Rc::new(PlanAlternative {
             lineage: body.lineage,

@@ -201,6 +201,8 @@ pub struct Prediction {
     pub seconds: f64,
     /// The time to build holder indexes and to fill lookup slices.
     pub setup_seconds: f64,
+    /// The CPU time in `seconds`.
+    pub compute_seconds: f64,
     /// The busy time of the busiest links and nodes, without latency.
     pub work_seconds: f64,
     /// Network time, in rounds.

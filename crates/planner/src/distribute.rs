@@ -15,6 +15,7 @@ use crate::joins::block_search::plan_join_rows;
 use crate::planner::Planner;
 use crate::strategies::aggregate::plan_aggregate;
 use crate::strategies::join_placement::{create_join, join_elsewhere};
+use crate::strategies::partitioning::find_shuffled_columns;
 use crate::strategies::prepared_slices::plan_slice_fill;
 use crate::strategies::recursion::plan_recursive;
 use crate::strategies::sort::plan_sort;
@@ -127,6 +128,13 @@ impl Planner<'_> {
             && values.iter().all(|value| value.get_only_node() != Some(home))
         {
             values.push(self.gather_rows(&alternatives[0], home));
+        }
+        if let Some(shuffled) =
+            alternatives[1..].iter().find(|rows| find_shuffled_columns(self, rows).is_some())
+            && may_branch
+            && self.has_search_budget()
+        {
+            values.push(shuffled.clone());
         }
         let mut results = Vec::new();
         for value in values {

@@ -2,7 +2,10 @@
 
 use std::rc::Rc;
 
-use cutwise_algebra::{Combine, Exchange, ExchangeKind, Plan, SizeLimit};
+use cutwise_algebra::{
+    AggregateFunction, Combine, Exchange, ExchangeKind, Plan, SizeLimit,
+    has_distinguishable_equal_values,
+};
 use cutwise_expression::Expr;
 use cutwise_topology::Direction;
 use cutwise_types::{NodeId, NodeSet};
@@ -26,6 +29,11 @@ use crate::strategies::union::partition_union;
 pub const MESSAGE_OVERHEAD_BYTES: f64 = 40.0;
 /// The CPU time that each node of an exchange takes from other queries.
 const NODE_OVERHEAD_SECONDS: f64 = 10e-6;
+
+/// A streamed broadcast runs beside its reduction for this share of the shorter one's time.
+const STREAMED_SHARE: f64 = 0.75;
+/// A smaller overlap does not repay the headers of the batches.
+const MIN_STREAMED_ROUNDS: f64 = 3.0;
 
 /// If a filter on a local key leaves at most this share of the nodes, they are assumed to be neighbours.
 const MAX_REGION_SHARE: f64 = 0.25;
@@ -71,7 +79,7 @@ impl Planner<'_> {
         let node_count = alternative.nodes.len().max(alternative.inputs[0].nodes.len());
         let cost = &mut alternative.cost;
         cost.latency_seconds += transfer.latency_seconds;
-        cost.transfer_seconds += transfer.busy_seconds * transfer.get_time_share();
+        cost.transfer_seconds += transfer.busy_seconds * transfer.time_share;
         cost.overhead_seconds += node_count as f64 * NODE_OVERHEAD_SECONDS;
         cost.overhead_seconds +=
             self.policy.get_exchange_bias_seconds((salt, alternative.lineage, &alternative.nodes));
@@ -249,10 +257,18 @@ impl Planner<'_> {
             terminal_bytes: sent_bytes,
             total_bytes: sent_bytes,
         };
-        let transfer = self.network.estimate_collective(collective, sent_bytes, known_share);
+        let mut transfer = self.network.estimate_collective(collective, sent_bytes, known_share);
+        let overlap_seconds = find_streamable_reduce(input)
+            .map(|reduce| STREAMED_SHARE * reduce.busy_seconds.min(transfer.busy_seconds))
+            .filter(|&seconds| {
+                let is_useful = seconds > MIN_STREAMED_ROUNDS * self.network.round_seconds;
+                self.policy.make_choice(is_useful, input.lineage)
+            });
+        transfer.time_share -=
+            overlap_seconds.unwrap_or(0.0) / transfer.busy_seconds.max(f64::MIN_POSITIVE);
         let mut profile = input.profile.clone();
         profile.clear_placement();
-        let kind = ExchangeKind::Broadcast { route: 0 };
+        let kind = ExchangeKind::Broadcast { route: 0, is_streamed: overlap_seconds.is_some() };
         let mut exchange = self.create_exchange(input, kind, receivers.clone(), profile, transfer);
         exchange.cost.overhead_seconds +=
             self.network.price_mesh_bytes(sent_bytes * receivers.len() as f64);
@@ -283,7 +299,7 @@ impl Planner<'_> {
             known_share: size.known_sent_share,
             latency_seconds: span.latency_seconds,
             busy_seconds: total_bytes * busiest_share / self.network.link_rate,
-            is_duplex: false,
+            time_share: 1.0,
             slack_bytes: 0.0,
         }
     }
@@ -325,11 +341,37 @@ impl Planner<'_> {
             }
             alternatives.extend(keys.iter().filter_map(|key| partition_union(self, input, key)));
             if has_large_message(self, input) {
-                alternatives.push(self.partition_rows(input, keys));
+                alternatives.push(self.partition_rows(input, keys, &input.nodes));
+                // A later join with a wider table then finds these rows in its partitions.
+                let homes = &self.search.homes;
+                if homes.len() > 2 * input.nodes.len() && self.has_search_budget() {
+                    alternatives.push(self.partition_rows(input, keys, homes));
+                }
             }
         }
         alternatives
     }
+}
+
+/// Returns the transfer of `rows` if they are a `Reduce` whose root can forward each key once it has merged.
+fn find_streamable_reduce(rows: &PlanAlternative) -> Option<&Transfer> {
+    let Plan::Exchange(exchange) = &rows.operator else { return None };
+    let ExchangeKind::Reduce {
+        combine: Combine::Merge { key_count: key_count @ 1.., functions },
+        is_streamed: false,
+        ..
+    } = &exchange.kind
+    else {
+        return None;
+    };
+    // A sum does not depend on the order of merging, whereas a choice among equal values does.
+    let is_sum = std::iter::repeat_n(false, *key_count)
+        .chain(functions.iter().map(|function| *function == AggregateFunction::Sum));
+    let is_suitable = rows.inputs[0].nodes.len() > 1
+        && (rows.profile.columns.iter().zip(is_sum)).all(|(column, is_sum)| {
+            is_sum || !has_distinguishable_equal_values(&column.field.data_type)
+        });
+    rows.transfer.as_ref().filter(|_| is_suitable)
 }
 
 /// Lengthens a `transfer` of all rows of `input`, if those are in one region of the mesh.

@@ -83,7 +83,7 @@ fn plan_with_options(
     let busy_seconds: f64 = routed
         .exchanges
         .iter()
-        .map(|exchange| exchange.busy_seconds * exchange.transfer.get_time_share())
+        .map(|exchange| exchange.busy_seconds * exchange.transfer.time_share)
         .sum();
     let network_seconds = root.cost.latency_seconds + busy_seconds;
     let mut setups = Vec::new();
@@ -92,6 +92,7 @@ fn plan_with_options(
     let prediction = Prediction {
         setup_seconds,
         seconds: setup_seconds + network_seconds + root.cost.get_elapsed_compute_seconds(),
+        compute_seconds: root.cost.get_elapsed_compute_seconds(),
         work_seconds: busy_seconds + root.cost.compute_seconds,
         rounds: network_seconds / planner.network.round_seconds,
         busiest_link_bytes: routed

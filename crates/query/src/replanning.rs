@@ -87,7 +87,10 @@ impl QueryRun<'_> {
             &sizes.list_measured_scans(&input.scans),
         );
         let other = self.search_plan(input, sizes).await.ok()?;
-        let change = (planned.prediction.seconds - other.prediction.seconds).abs();
+        // Smaller scans save CPU time in any plan.
+        let saved_seconds =
+            (planned.prediction.compute_seconds - other.prediction.compute_seconds).max(0.0);
+        let change = (planned.prediction.seconds - saved_seconds - other.prediction.seconds).abs();
         let seconds = match other.refusal {
             Some(_) => seconds,
             None => seconds.max(other.prediction.seconds + REGRET_SHARE * change),

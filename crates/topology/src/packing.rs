@@ -5,7 +5,7 @@
 //! candidate pays for its depth, so the message size limits the depth. `journal/tree-packing.md`
 //! has the gain of each.
 
-use cutwise_types::NodeId;
+use cutwise_types::{NodeId, NodeSet};
 
 use crate::cost::{CostModel, LoadedTree, TOTAL_WEIGHT};
 use crate::ears::build_disjoint_pair;
@@ -28,6 +28,8 @@ const MIN_GAIN_PER_TREE: f64 = 0.04;
 /// A transfer is long if its bytes, not its delay, take this share of its time on one path.
 const LONG_TRANSFER_SHARE: f64 = 0.9;
 const MAX_SPREAD_SLOWDOWN: f64 = 1.08;
+/// A terminal with this share of the bytes gets the paths of a flow.
+const DOMINANT_SHARE: f64 = 0.6;
 /// Prices are capped so that their sums stay finite in single precision.
 const MAX_PRICE_SECONDS: f64 = 1e30;
 
@@ -41,6 +43,7 @@ impl Graph {
             let terminal = demand.terminals.iter().find(|&node| node != demand.root)?;
             improve_by_flows(&model, terminal, &mut best);
         } else if can_packing_reduce_cost(&model, &best.cost) {
+            improve_by_dominant_flows(&model, &mut best)?;
             improve_by_repricing(&model, seed, &mut best)?;
             if demand.total_bytes > demand.terminal_bytes
                 && 2.0 * best.cost.busiest_link_seconds > best.cost.seconds
@@ -163,6 +166,32 @@ fn improve_by_flows(model: &CostModel, terminal: NodeId, best: &mut Packing) {
             *best = spread;
         }
     }
+}
+
+/// If one terminal has most of the bytes, extends each path of its flows to a tree of all terminals.
+fn improve_by_dominant_flows(model: &CostModel, best: &mut Packing) -> Option<()> {
+    let CostModel { graph, demand, delays, .. } = model;
+    let shares = demand.terminal_shares.iter().filter(|entry| entry.0 != demand.root);
+    let total_share: f64 = shares.clone().map(|entry| entry.1).sum();
+    let mut dominant = shares.filter(|entry| entry.1 > DOMINANT_SHARE * total_share);
+    let Some(&(terminal, _)) = dominant.find(|entry| demand.terminals.contains(entry.0)) else {
+        return Some(());
+    };
+    let (terminals, terminal_bytes) = (&NodeSet::single(terminal), demand.total_bytes);
+    let own_demand = Demand { terminals, terminal_bytes, terminal_shares: &[], ..**demand };
+    let own_model = CostModel::new(graph, &own_demand);
+    for (paths, rates) in list_flows(&own_model, terminal, MAX_TREE_COUNT, 1.0) {
+        let extend_path = |path: &LoadedTree| {
+            let mut lengths = delays.clone();
+            path.edges.iter().for_each(|&(index, _)| lengths[index] = 0.0);
+            let search =
+                grow_tree(graph, demand.root, demand.terminals, |index| (lengths[index], 0.0));
+            model.load_tree(&search.edge_indexes)
+        };
+        let trees = paths.iter().map(extend_path).collect::<Option<_>>()?;
+        best.keep_better(Packing::new(model, trees, rates));
+    }
+    Some(())
 }
 
 /// Adds one tree at a time, and after each grows every tree again at prices that reflect the other

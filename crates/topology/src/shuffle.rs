@@ -12,10 +12,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::search::{compute_jitter, grow_tree};
-use crate::{Graph, LinkSlowdown, MAX_FRAME_PAYLOAD_BYTES, Outages, Topology, Tree};
+use crate::search::{BucketSearch, compute_jitter};
+use crate::{Edge, Graph, LinkSlowdown, MAX_FRAME_PAYLOAD_BYTES, Outages, Topology, Tree};
 
-/// Bounds the number of trees times the number of nodes, and so the CPU time, to about 35 ms.
+/// Bounds the number of trees times the number of nodes, and so the CPU time, to about 12 ms.
 const MAX_VISITED_NODE_COUNT: usize = 420_000;
 /// On a larger mesh, fewer receivers would make their own links the bottleneck.
 const MIN_RECEIVER_LIMIT: usize = 256;
@@ -25,6 +25,9 @@ const MIN_PARTITION_COUNT: usize = 48;
 const MIN_GROWN_TREE_COUNT: usize = 256;
 /// The busiest link counts as this many further hops.
 const CONGESTION_WEIGHT: f32 = 16.0;
+const MIN_LOAD: f32 = 0.125;
+/// A slower link counts as only this many times as slow as the fastest.
+const MAX_DELAY_RATIO: f32 = 48.0;
 const MAX_CACHED_COUNT: usize = 8;
 
 /// The latest results, newest first, by the hash of their arguments.
@@ -155,6 +158,8 @@ pub struct ShuffleTrees {
     /// The greatest latency from a sender to a receiver.
     pub latency_seconds: f64,
     pub hop_count: usize,
+    /// Of all that a rank's messages depend on.
+    pub digest: u64,
 }
 
 impl ShuffleDemand<'_> {
@@ -171,7 +176,7 @@ impl ShuffleDemand<'_> {
         Some(cache[0].1.clone())
     }
 
-    /// Returns `None` if a sender does not reach a receiver. Takes about 35 ms on 640 nodes, unless cached.
+    /// Returns `None` if a sender does not reach a receiver. Takes about 12 ms on 640 nodes, unless cached.
     pub fn compute_trees(&self, topology: &Topology) -> Option<Arc<ShuffleTrees>> {
         // The exchanges of a join usually need the same trees at the same time.
         static COMPUTATION: Mutex<()> = Mutex::new(());
@@ -201,28 +206,36 @@ impl ShuffleDemand<'_> {
                 edge.latency_seconds + MAX_FRAME_PAYLOAD_BYTES as f64 / edge.bytes_per_second;
             seconds as f32 * (1.0 + 0.01 * compute_jitter(0, index))
         }));
-        let mut pair_counts = vec![0u32; edges.len()];
-        let compute_max_load = |pair_counts: &[u32]| {
+        let delays = scale_delays(&delays, edges);
+        let (mut search, mut lengths) = (BucketSearch::new(&graph), vec![0; edges.len()]);
+        let mut pair_counts = vec![0i32; edges.len()];
+        let compute_max_load = |pair_counts: &[i32]| {
             let loads = pair_counts.iter().zip(&byte_seconds);
-            loads.map(|(&count, seconds)| count as f32 * seconds).fold(f32::MIN_POSITIVE, f32::max)
+            // The bits of nonnegative numbers have their order, and an integer maximum is vectorized.
+            let bits = loads.map(|(&count, seconds)| (count as f32 * seconds).to_bits() as i32);
+            f32::from_bits(bits.max().unwrap_or(0) as u32).max(f32::MIN_POSITIVE)
         };
-        let mut loaded_trees: Vec<Vec<(usize, u32)>> = vec![Vec::new(); receivers.len()];
+        let mut loaded_trees: Vec<Vec<(u32, i32)>> = vec![Vec::new(); receivers.len()];
         let mut order = Vec::from_iter(0..receivers.len());
         order.sort_by_key(|&index| mix_bits(index as u64));
         for _ in 0..MIN_GROWN_TREE_COUNT.div_ceil(receivers.len().max(1)) {
             for &partition in &order {
                 for (index, count) in std::mem::take(&mut loaded_trees[partition]) {
-                    pair_counts[index] -= count;
+                    pair_counts[index as usize] -= count;
                 }
                 let scale = compute_max_load(&pair_counts).recip();
-                let get_length = |index: usize| {
-                    let load = pair_counts[index] as f32 * byte_seconds[index] * scale;
+                let loads = pair_counts.iter().zip(&byte_seconds);
+                for (length, ((&count, seconds), delay)) in
+                    lengths.iter_mut().zip(loads.zip(&delays))
+                {
+                    // Smaller powers would be subnormal numbers, which are slow.
+                    let load = (count as f32 * seconds * scale).max(MIN_LOAD);
                     let congestion = (0..4).fold(load, |power, _| power * power);
-                    (delays[index] * (1.0 + CONGESTION_WEIGHT * congestion), 0.0)
-                };
-                let search = grow_tree(&graph, receivers[partition], self.senders, get_length);
-                let tree = self.load_tree(&graph, receivers[partition], &search.edge_indexes)?;
-                tree.iter().for_each(|&(index, count)| pair_counts[index] += count);
+                    *length = round_to_integer(delay * (1.0 + CONGESTION_WEIGHT * congestion));
+                }
+                let edge_indexes = search.grow_tree(receivers[partition], &lengths);
+                let tree = self.load_tree(&graph, receivers[partition], edge_indexes)?;
+                tree.iter().for_each(|&(index, count)| pair_counts[index as usize] += count);
                 loaded_trees[partition] = tree;
             }
         }
@@ -233,12 +246,17 @@ impl ShuffleDemand<'_> {
                 / (receivers.len() * self.senders.len()).max(1) as f64,
             latency_seconds: 0.0,
             hop_count: 0,
+            digest: 0,
             graph: graph.clone(),
         };
+        let mut hasher = Xxh3Default::new();
+        edges
+            .iter()
+            .for_each(|edge| (edge.target, edge.latency_seconds.to_bits()).hash(&mut hasher));
         for (root, loaded_tree) in receivers.into_iter().zip(loaded_trees) {
             let mut parents = vec![None; graph.get_index_count()];
             let mut distances = vec![(0.0, 0); graph.get_index_count()];
-            for edge in loaded_tree.iter().rev().map(|&(index, _)| &edges[index]) {
+            for edge in loaded_tree.iter().rev().map(|&(index, _)| &edges[index as usize]) {
                 let (seconds, hop_count) = distances[edge.source.index()];
                 distances[edge.target.index()] = (seconds + edge.latency_seconds, hop_count + 1);
                 result.latency_seconds = result.latency_seconds.max(seconds + edge.latency_seconds);
@@ -246,8 +264,11 @@ impl ShuffleDemand<'_> {
                 parents[edge.target.index()] = Some(edge.source);
                 result.members.insert(edge.target);
             }
+            let indexes = loaded_tree.iter().map(|&(index, _)| mix_bits(index.into()));
+            (root, indexes.fold(0, u64::wrapping_add)).hash(&mut hasher);
             result.trees.push(Tree { root, parents });
         }
+        result.digest = hasher.digest();
         Some(result)
     }
 
@@ -256,14 +277,14 @@ impl ShuffleDemand<'_> {
         &self,
         graph: &Graph,
         root: NodeId,
-        edge_indexes: &[usize],
-    ) -> Option<Vec<(usize, u32)>> {
+        edge_indexes: &[u32],
+    ) -> Option<Vec<(u32, i32)>> {
         let mut sender_counts = vec![0; graph.get_index_count()];
         let mut tree = Vec::with_capacity(edge_indexes.len());
         for &index in edge_indexes.iter().rev() {
-            let edge = &graph.get_edges()[index];
+            let edge = &graph.get_edges()[index as usize];
             let count =
-                sender_counts[edge.target.index()] + u32::from(self.senders.contains(edge.target));
+                sender_counts[edge.target.index()] + i32::from(self.senders.contains(edge.target));
             sender_counts[edge.source.index()] += count;
             tree.extend((count > 0).then_some((index, count)));
         }
@@ -271,4 +292,20 @@ impl ShuffleDemand<'_> {
             sender_counts[root.index()] as usize + usize::from(self.senders.contains(root));
         (sender_count == self.senders.len()).then_some(tree)
     }
+}
+
+/// Converts the `delays` of `edges` to lengths that a [`BucketSearch`] accepts under any congestion.
+fn scale_delays(delays: &[f32], edges: &[Edge]) -> Vec<f32> {
+    let physical_delays = delays.iter().zip(edges).filter(|(_, edge)| !edge.is_virtual());
+    let least_delay = physical_delays.map(|(&delay, _)| delay).fold(f32::MAX, f32::min);
+    let scale = |&delay: &f32| {
+        (delay / least_delay).clamp(1.0, MAX_DELAY_RATIO) * BucketSearch::MIN_LENGTH as f32
+    };
+    delays.iter().map(scale).collect()
+}
+
+/// Unlike a cast, this is vectorized. `value` is from 0 to 2^23.
+fn round_to_integer(value: f32) -> u32 {
+    const OFFSET: f32 = (1 << 23) as f32;
+    (value + OFFSET).to_bits() - OFFSET.to_bits()
 }

@@ -141,7 +141,7 @@ async fn the_root_and_receivers_of_a_broadcast_spill() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rows_with_a_shared_key_that_exceed_the_memory_take_a_spilling_exchange() {
+async fn rows_with_a_shared_key_that_exceed_the_memory_spill() {
     let cluster = start_cluster().await;
     for _ in 0..20 {
         let insert = "INSERT INTO readings SELECT 1000, 0, 0 FROM generate_series(1, 10000)";
@@ -151,6 +151,9 @@ async fn rows_with_a_shared_key_that_exceed_the_memory_take_a_spilling_exchange(
         0: SET cutwise.eager_setup = on; ANALYZE => ANALYZE
         0: SELECT count(*) FROM (SELECT hour, row_number() OVER (PARTITION BY meter ORDER BY energy) AS n FROM readings) w WHERE n + hour > 0 => [600400]";
     check_script(&cluster, script).await;
+    let record = cluster.get_node(NodeId(0)).unwrap().executor.list_queries().remove(0);
+    let uses_holders = |plan: &Plan| matches!(plan, Plan::Exchange(exchange) if matches!(exchange.kind, ExchangeKind::ToOwner { .. } | ExchangeKind::ToHolders { .. }));
+    assert!(record.planned.unwrap().plan.root.contains_operator(&uses_holders));
 }
 
 #[test]
@@ -214,8 +217,11 @@ async fn explain_analyze_shows_estimated_and_actual_rows_and_a_valid_bound() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "53200 out of query memory")]
-async fn known_bug_rows_before_a_large_offset_do_not_spill() {
-    let script = "0: SELECT meter FROM readings ORDER BY meter, hour, energy OFFSET 400399 LIMIT 1 => [3999]";
+async fn rows_before_a_large_offset_spill() {
+    let script = "0: SELECT meter FROM readings ORDER BY meter, hour, energy OFFSET 400399 LIMIT 1 => [3999]
+        0: SELECT count(*), max(meter) FROM (SELECT meter, energy FROM readings ORDER BY meter, hour, energy LIMIT 400000) r WHERE energy >= 0 => [400000|3995]
+        0: SELECT count(energy) FROM (SELECT energy FROM readings LIMIT 390000) r => [390000]
+        0: SELECT count(energy) FROM (SELECT energy FROM readings OFFSET 400000) r => [400]
+        0: SELECT meter FROM readings JOIN meters USING (meter) ORDER BY meter, hour, energy OFFSET 400399 LIMIT 1 => [3999]";
     check_script(&start_cluster().await, script).await;
 }

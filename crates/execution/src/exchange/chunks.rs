@@ -21,6 +21,17 @@ const FRAME_MARGIN_BYTES: usize = 100;
 /// A chunk ends within the last sixteenth of its greatest length.
 const BOUNDARY_WINDOW_BITS: u32 = 4;
 
+/// Divides `rows` into slices of bounded decoded size. None is empty.
+pub(super) fn split_into_pieces(rows: &Batch) -> Vec<Batch> {
+    const MAX_PIECE_BYTES: usize = 1 << 20;
+    let row_count = rows.row_count;
+    if row_count < 2 || rows.count_referenced_bytes() <= MAX_PIECE_BYTES {
+        return Vec::from_iter((row_count > 0).then(|| rows.clone()));
+    }
+    let halves = [0..row_count / 2, row_count / 2..row_count];
+    halves.into_iter().flat_map(|half| split_into_pieces(&rows.slice(half))).collect()
+}
+
 /// No rows take no bytes.
 pub(super) fn encode_rows(rows: &Batch) -> Bytes {
     if rows.is_empty() { Bytes::new() } else { encode_unordered_batch(rows).into() }

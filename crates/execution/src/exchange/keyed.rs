@@ -8,21 +8,20 @@ use cutwise_expression::Expr;
 use cutwise_holders::{HolderLookup, KeyCode, NULL_CODE, Side, compute_codes};
 use cutwise_job::JobResult;
 use cutwise_metadata::IndexDefinition;
-use cutwise_runtime::run_compute_unless;
 use cutwise_topology::Route;
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result};
+use tokio::sync::oneshot;
 
 use super::chunks::{decode_rows, encode_rows};
+use super::peers::{PeerRows, PeerSender};
 use super::received_rows::ReceivedRows;
-use super::{ExchangeRun, evaluate_keys};
+use super::{ExchangeRun, MovedRows, evaluate_keys};
 use crate::program::QueryProgram;
 
 const DIRECT_CHANNEL: usize = 0;
 const UPWARD_CHANNEL: usize = 1;
 const DOWNWARD_CHANNEL: usize = 2;
 const RETURN_CHANNEL: usize = 3;
-/// Decoding a larger message would stall the links.
-const MAX_INLINE_DECODED_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Destination {
@@ -41,9 +40,18 @@ impl Partitions {
     fn take_rows(&mut self, destination: Destination) -> Batch {
         self.batches.remove(&destination).unwrap_or_else(|| Batch::empty(self.column_count))
     }
+
+    /// Fails unless all remaining rows are for `receivers`.
+    fn into_peer_rows(self, receivers: &NodeSet) -> Result<PeerRows> {
+        let check_receiver = |(destination, rows)| match destination {
+            Destination::Rank(rank) if receivers.contains(rank) => Ok((rank, rows)),
+            _ => Err(Error::internal("a row is on a node that does not hold its key")),
+        };
+        self.batches.into_iter().map(check_receiver).collect()
+    }
 }
 
-/// The other ranks that a rank sends one message to, and those that it receives one from.
+/// The other ranks that a rank sends a stream to, and those that it receives one from.
 #[derive(Clone, Default)]
 struct Partners {
     receivers: NodeSet,
@@ -91,7 +99,7 @@ impl ExchangeRun<'_> {
         receivers: &NodeSet,
         routes_null: bool,
         communicator: &Communicator,
-    ) -> JobResult<Batch> {
+    ) -> JobResult<MovedRows> {
         let rank = communicator.rank();
         let required = IndexDefinition::for_pair(source, target);
         let (definition, view) = self.interpreter.wait_for_holders(&required, communicator).await?;
@@ -108,15 +116,16 @@ impl ExchangeRun<'_> {
         if receivers.contains(rank) {
             partners.senders = find_partners(target_side, source_side).intersection(self.senders);
         }
-        let is_routed = move |code| routes_null || code != NULL_CODE;
-        let (mut lookup, mut other_receivers) =
-            (HolderLookup::new(view.map.clone()), receivers.clone());
+        let (is_receiver, mut other_receivers) = (receivers.contains(rank), receivers.clone());
         other_receivers.remove(rank);
-        let mut partitions = self
-            .partition_rows(&rows, keys, move |code, destinations| {
-                match lookup.find_holders(code).filter(|_| is_routed(code)) {
+        let create_router = || {
+            let (mut lookup, other_receivers) =
+                (HolderLookup::new(view.map.clone()), other_receivers.clone());
+            move |code, destinations: &mut Vec<_>| {
+                match lookup.find_holders(code).filter(|_| routes_null || code != NULL_CODE) {
+                    // The broadcast returns this rank's widespread rows to it.
                     Some(holders) if holders.is_widespread_on(target_side) => {
-                        destinations.push(Destination::Tree)
+                        return destinations.push(Destination::Tree);
                     }
                     Some(holders) => destinations.extend(
                         holders
@@ -126,45 +135,26 @@ impl ExchangeRun<'_> {
                     ),
                     None => {}
                 }
-            })
-            .await?;
-
-        let widespread_rows = partitions.take_rows(Destination::Tree);
-        let mut own_rows = rows;
-        if !widespread_rows.is_empty() {
-            // The broadcast returns this rank's widespread rows to it.
-            let codes = compute_codes(&evaluate_keys(keys, self.fields, &own_rows)?);
-            let mut lookup = HolderLookup::new(view.map.clone());
-            let is_kept = |code| {
-                !is_routed(code)
-                    || lookup
-                        .find_holders(code)
-                        .is_none_or(|holders| !holders.is_widespread_on(target_side))
-            };
-            own_rows = own_rows.filter(&Vec::from_iter(codes.into_iter().map(is_kept)));
-        }
-        let tree_channel = communicator.fork_clock();
-        let spread_rows = async {
+                destinations.extend(is_receiver.then_some(Destination::Rank(rank)));
+            }
+        };
+        let (tree_run, tree_channel) = (self.without_spilling(), communicator.fork_clock());
+        let spread_rows = |rows| async {
             let has_widespread_null = routes_null && view.widespread_keys.has_null(source_side);
             if !has_widespread_null && !view.widespread_keys.has_key(source_side, target_side) {
-                return Ok(widespread_rows);
+                return Ok(rows);
             }
-            let gathered = self
-                .reduce_to_centre(widespread_rows, &Combine::Concatenate, &tree_channel)
-                .await?;
-            self.broadcast(
-                gathered,
-                &self.build_central_route(),
-                &tree_channel.open_channel(DOWNWARD_CHANNEL),
-            )
-            .await
-            .map(|(rows, _)| rows)
+            let gathered =
+                tree_run.reduce_to_centre(rows, &Combine::Concatenate, &tree_channel).await?;
+            let channel = tree_channel.open_channel(DOWNWARD_CHANNEL);
+            let (rows, _) =
+                tree_run.broadcast(gathered, &self.build_central_route(), &channel).await?;
+            Ok(if is_receiver { rows } else { Batch::empty(self.fields.len()) })
         };
-        let (mut batches, spread_rows) = tokio::try_join!(biased; self.swap_partitions(partitions, partners, communicator), spread_rows)?;
-        if receivers.contains(rank) {
-            batches.extend([own_rows, spread_rows]);
-        }
-        Ok(self.combine_batches(&Combine::Concatenate, batches).await?)
+        let parts = self
+            .route_rows(rows, keys, create_router, &partners, spread_rows, communicator)
+            .await?;
+        Ok(self.combine_received_rows(&Combine::Concatenate, parts).await?)
     }
 
     pub(super) async fn send_to_owners(
@@ -175,7 +165,7 @@ impl ExchangeRun<'_> {
         combine: &Combine,
         needs_live_owner: bool,
         communicator: &Communicator,
-    ) -> JobResult<Batch> {
+    ) -> JobResult<MovedRows> {
         let rank = communicator.rank();
         let required = IndexDefinition::for_pair(source, source);
         let (definition, view) = self.interpreter.wait_for_holders(&required, communicator).await?;
@@ -184,58 +174,106 @@ impl ExchangeRun<'_> {
         if self.senders.contains(rank) {
             others = view.map.find_partners_with_null(rank, side).intersection(self.senders);
         }
-        let (mut lookup, senders) = (HolderLookup::new(view.map.clone()), self.senders.clone());
-        let mut partitions = self
-            .partition_rows(&rows, keys, move |code, destinations| {
+        let create_router = || {
+            let (mut lookup, senders) = (HolderLookup::new(view.map.clone()), self.senders.clone());
+            move |code, destinations: &mut Vec<_>| {
                 let holders = lookup.find_holders(code);
                 let owner = holders.and_then(|holders| holders.choose_owner(code, side, &senders));
                 destinations.push(match holders {
                     Some(holders) if holders.is_widespread_on(side) => Destination::Tree,
                     _ => Destination::Rank(owner.unwrap_or(rank)),
                 });
-            })
-            .await?;
-
-        let widespread_rows = partitions.take_rows(Destination::Tree);
-        let tree_channel = communicator.fork_clock();
-        let owned_rows = async {
+            }
+        };
+        let tree_channel = communicator.open_channel(UPWARD_CHANNEL);
+        let merge_widespread_rows = |rows| async {
             if view.widespread_keys.has_null(side) || view.widespread_keys.has_key(side, side) {
-                self.return_to_holders(
-                    widespread_rows,
-                    keys,
-                    combine,
-                    &tree_channel.open_channel(UPWARD_CHANNEL),
-                )
-                .await
+                self.return_to_holders(rows, keys, combine, &tree_channel).await
             } else {
-                Ok(widespread_rows)
+                Ok(rows)
             }
         };
         let partners = Partners { receivers: others.clone(), senders: others };
-        let (mut batches, owned_rows) = tokio::try_join!(biased; self.swap_partitions(partitions, partners.clone(), communicator), owned_rows)?;
+        let mut parts = self
+            .route_rows(rows, keys, create_router, &partners, merge_widespread_rows, communicator)
+            .await?;
         if needs_live_owner {
-            batches = self.return_foreign_keys(batches, keys, partners, communicator).await?;
+            let channel = communicator.open_channel(RETURN_CHANNEL);
+            let [own_rows, received] = &mut parts;
+            parts[1] =
+                self.return_foreign_keys(own_rows, received, keys, &partners, &channel).await?;
         }
-        batches.push(owned_rows);
-        Ok(self.combine_batches(combine, batches).await?)
+        Ok(self.combine_received_rows(combine, parts).await?)
     }
 
-    /// Takes the result of `swap_partitions`, and moves the rows of each key that this rank had no
-    /// row of to a partner that had one.
+    /// Sends `rows` and the spilled input to the destinations of their keys, and passes those of widespread
+    /// keys to `spread_rows`. Returns the rows that stay together with its result, and the partners' rows.
+    async fn route_rows<Router, Spread>(
+        &self,
+        rows: Batch,
+        keys: &[Expr],
+        create_router: impl Fn() -> Router,
+        partners: &Partners,
+        spread_rows: impl FnOnce(Batch) -> Spread,
+        communicator: &Communicator,
+    ) -> JobResult<[ReceivedRows<'_>; 2]>
+    where
+        Router: FnMut(KeyCode, &mut Vec<Destination>) + Send + 'static,
+        Spread: Future<Output = JobResult<Batch>>,
+    {
+        let channel = communicator.open_channel(DIRECT_CHANNEL);
+        let own_destination = Destination::Rank(channel.rank());
+        let mut sender = PeerSender::new(*self, &channel, &partners.receivers);
+        let (widespread_sender, widespread_batches) = oneshot::channel();
+        let send_rows = async {
+            let mut own_rows = ReceivedRows::new(self, 2);
+            let mut widespread_rows = ReceivedRows::new(&self.without_spilling(), 1);
+            for block in self.spilled_blocks.unwrap_or_default() {
+                let rows = self.read_block(block).await?;
+                let mut partitions = self.partition_rows(&rows, keys, create_router()).await?;
+                own_rows.add_rows(partitions.take_rows(own_destination)).await?;
+                widespread_rows.add_rows(partitions.take_rows(Destination::Tree)).await?;
+                sender.send_rows(partitions.into_peer_rows(&partners.receivers)?, false).await?;
+            }
+            let mut partitions = self.partition_rows(&rows, keys, create_router()).await?;
+            own_rows.add_reserved_rows(partitions.take_rows(own_destination));
+            widespread_rows.add_reserved_rows(partitions.take_rows(Destination::Tree));
+            widespread_sender.send(widespread_rows.finish().0).ok();
+            sender.send_rows(partitions.into_peer_rows(&partners.receivers)?, true).await?;
+            JobResult::Ok(own_rows)
+        };
+        let spread_rows = async {
+            // A failure to send ends the exchange.
+            let Ok(batches) = widespread_batches.await else { return std::future::pending().await };
+            spread_rows(Batch::concatenate(self.fields.len(), &batches)).await
+        };
+        let receive_rows =
+            self.receive_from_peers(&channel, async { Ok(partners.senders.clone()) });
+        let (mut own_rows, widespread_rows, received) =
+            tokio::try_join!(biased; send_rows, spread_rows, receive_rows)?;
+        own_rows.add_reserved_rows(widespread_rows);
+        Ok([own_rows, received])
+    }
+
+    /// Moves the `received` rows of each key that `own_rows` lack to a partner that had the key, and the
+    /// others to `own_rows`. Neither has spilled. Returns the rows that the partners move here.
     async fn return_foreign_keys(
         &self,
-        mut batches: Vec<Batch>,
+        own_rows: &mut ReceivedRows<'_>,
+        received: &mut ReceivedRows<'_>,
         keys: &[Expr],
-        partners: Partners,
-        communicator: &Communicator,
-    ) -> JobResult<Vec<Batch>> {
-        let ranks = [communicator.rank()].into_iter().chain(partners.senders.iter());
-        let sources: Vec<(NodeId, Batch)> = ranks.zip(batches.clone()).collect();
-        let received = Batch::concatenate(self.fields.len(), &batches.split_off(1));
+        partners: &Partners,
+        channel: &Communicator,
+    ) -> JobResult<ReceivedRows<'_>> {
+        let (mut sources, sent_rows) = (own_rows.take_sent_rows(), received.take_sent_rows());
+        sources.iter().for_each(|(_, rows)| own_rows.add_reserved_rows(rows.clone()));
+        let batches = Vec::from_iter(sent_rows.iter().map(|(_, rows)| rows.clone()));
+        let received = Batch::concatenate(self.fields.len(), &batches);
+        sources.extend(sent_rows);
         let mut origins = BTreeMap::new();
         if !received.is_empty() {
             let (keys, fields, received) = (keys.to_vec(), self.fields.to_vec(), received.clone());
-            let row_count = batches[0].row_count + received.row_count;
+            let row_count: usize = sources.iter().map(|(_, rows)| rows.row_count).sum();
             let find_origins = self.interpreter.compute_rows(row_count / 8, move |_| {
                 let list_codes =
                     |rows| evaluate_keys(&keys, &fields, rows).map(|keys| compute_codes(&keys));
@@ -250,10 +288,12 @@ impl ExchangeRun<'_> {
         }
         let route_key =
             move |code, destinations: &mut Vec<_>| destinations.extend(origins.get(&code));
-        let partitions = self.partition_rows(&received, keys, route_key).await?;
-        let channel = communicator.open_channel(RETURN_CHANNEL);
-        batches.extend(self.swap_partitions(partitions, partners, &channel).await?);
-        Ok(batches)
+        let mut partitions = self.partition_rows(&received, keys, route_key).await?;
+        own_rows.add_rows(partitions.take_rows(Destination::Rank(channel.rank()))).await?;
+        let mut sender = PeerSender::new(*self, channel, &partners.receivers);
+        let send_rows = sender.send_rows(partitions.into_peer_rows(&partners.receivers)?, true);
+        let receive_rows = self.receive_from_peers(channel, async { Ok(partners.senders.clone()) });
+        Ok(tokio::try_join!(biased; send_rows, receive_rows)?.1)
     }
 
     /// `route_key` appends the destinations of a row with the given key.
@@ -275,50 +315,13 @@ impl ExchangeRun<'_> {
                         row_indexes.entry(destination).or_default().push(row)
                     });
                 }
-                let batches = row_indexes
-                    .into_iter()
-                    .map(|(destination, indexes)| (destination, rows.take(&indexes)));
+                let batches = row_indexes.into_iter().map(|(destination, indexes)| {
+                    let has_all_rows = indexes.len() == rows.row_count;
+                    (destination, if has_all_rows { rows.clone() } else { rows.take(&indexes) })
+                });
                 Ok(Partitions { batches: batches.collect(), column_count: fields.len() })
             })
             .await
-    }
-
-    /// Returns this rank's own partition and one from each sending partner.
-    async fn swap_partitions(
-        &self,
-        mut partitions: Partitions,
-        partners: Partners,
-        communicator: &Communicator,
-    ) -> JobResult<Vec<Batch>> {
-        let channel = communicator.open_channel(DIRECT_CHANNEL).with_multipath(true);
-        let mut received = ReceivedRows::new(self, 1);
-        received.add_reserved_rows(partitions.take_rows(Destination::Rank(channel.rank())));
-        let outgoing: Vec<Batch> = partners
-            .receivers
-            .iter()
-            .map(|receiver| partitions.take_rows(Destination::Rank(receiver)))
-            .collect();
-        if !partitions.batches.is_empty() {
-            return Err(Error::internal("a row is on a node that does not hold its key").into());
-        }
-        let row_count: usize = outgoing.iter().map(|rows| rows.row_count).sum();
-        let payloads: Vec<_> = self
-            .interpreter
-            .compute_rows(row_count, move |_| Ok(outgoing.iter().map(encode_rows).collect()))
-            .await?;
-        self.meter.add_routed_bytes(payloads.iter().map(|payload| payload.len()).sum())?;
-        partners
-            .receivers
-            .iter()
-            .zip(payloads)
-            .for_each(|(receiver, payload)| channel.send_bytes(receiver, payload));
-        for sender in partners.senders.iter() {
-            let (bytes, column_count) = (channel.receive_bytes(sender).await, self.fields.len());
-            let is_short = bytes.len() < MAX_INLINE_DECODED_BYTES;
-            let rows = run_compute_unless(is_short, move || decode_rows(&bytes, column_count));
-            received.add_rows(rows.await?).await?;
-        }
-        Ok(received.finish().0)
     }
 
     fn build_central_route(&self) -> Route {
@@ -335,6 +338,7 @@ impl ExchangeRun<'_> {
             rows,
             &self.build_central_route(),
             combine,
+            None,
             &communicator.open_channel(UPWARD_CHANNEL),
         )
         .await

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_algebra::{ColumnAllocator, Lookup};
-use cutwise_collective::Communicator;
+use cutwise_collective::{Communicator, FlowControl};
 use cutwise_expression::{ColumnId, Field};
 use cutwise_job::JobResult;
 use cutwise_metadata::SLICE_RETENTION;
 use cutwise_operators::LocalContext;
 use cutwise_runtime::compute_digest;
-use cutwise_runtime::{encode_message, run_compute};
+use cutwise_runtime::{decode_message, encode_message, run_compute};
 use cutwise_segment::{Part, PartRows};
 use cutwise_topology::Tree;
 use cutwise_types::{Batch, Error, NodeId, Result};
@@ -42,7 +42,8 @@ const KEY_FETCH_TIME: Duration = Duration::from_micros(20);
 /// The keys of all requesters are divided into about this many requests, so that the first rows return
 /// while later keys are still on their way. The home may scan its table for each.
 const MAX_REQUEST_COUNT: usize = 8;
-const MIN_REQUEST_KEY_COUNT: usize = 2048;
+/// Bounds a request and its response, which flow control does not divide.
+const MAX_REQUEST_KEY_COUNT: usize = 1 << 16;
 
 /// A query works on its own copy of the slice, so it depends on no other query.
 #[derive(Clone)]
@@ -58,6 +59,8 @@ pub(crate) struct StartedLookup {
     /// The home, unless the announcement names a replica.
     server_rank: NodeId,
     meter: Arc<SizeMeter>,
+    /// Of the requests and of the responses.
+    windows: [FlowControl; 2],
     /// The announcement, the rank that serves this one, and the logical arrival time.
     announcement: oneshot::Receiver<(Announcement, NodeId, u32)>,
     /// The home serves requests until this is dropped on every rank.
@@ -97,7 +100,14 @@ impl Interpreter<'_> {
                 requests_done,
             ))?;
         }
-        Ok(StartedLookup { home, server_rank: home, meter, announcement, _requesting: requesting })
+        Ok(StartedLookup {
+            home,
+            server_rank: home,
+            meter,
+            windows: Default::default(),
+            announcement,
+            _requesting: requesting,
+        })
     }
 
     /// Returns a context with this rank's copy of the table, which on a replica is not pinned.
@@ -210,8 +220,9 @@ impl Interpreter<'_> {
             }
             write_entry(CachedSlice { fetch_end: Some(fetch_end.clone()), ..read_entry() });
             let row_count = missing_keys.row_count + slice.rows.row_count / 8;
-            let replies =
-                self.fetch_rows(lookup, &started, slice.stamp, missing_keys, communicator).await?;
+            let replies = self
+                .fetch_rows(lookup, &mut started, slice.stamp, missing_keys, communicator)
+                .await?;
             let has_lost_keys;
             (slice, has_lost_keys) = self
                 .compute_rows(row_count, move |_| {
@@ -237,7 +248,7 @@ impl Interpreter<'_> {
     async fn fetch_rows(
         &self,
         lookup: &Lookup,
-        started: &StartedLookup,
+        started: &mut StartedLookup,
         mut stamp: Option<Stamp>,
         keys: Batch,
         communicator: &Communicator,
@@ -249,7 +260,8 @@ impl Interpreter<'_> {
         );
         let encode_requests = self.compute_rows(keys.row_count, move |context| {
             let keys = sort_rows(keys, &fields, 1, context)?;
-            let count = (keys.row_count / MIN_REQUEST_KEY_COUNT).clamp(1, max_count);
+            let count = (keys.row_count / Lookup::MIN_REQUEST_KEY_COUNT).clamp(1, max_count);
+            let count = count.max(keys.row_count.div_ceil(MAX_REQUEST_KEY_COUNT));
             let create_request = |index| {
                 let [start, end] = [index, index + 1].map(|index| keys.row_count * index / count);
                 SliceRequest { stamp: stamp.take(), keys: encode_rows(&keys.slice(start..end)) }
@@ -258,13 +270,30 @@ impl Interpreter<'_> {
         });
         let requests = encode_requests.await?;
         started.meter.add_routed_bytes(requests.iter().map(|request| request.keys.len()).sum())?;
-        let channel = communicator.open_channel(REQUEST_CHANNEL);
-        requests.iter().for_each(|request| channel.send(started.server_rank, request));
-        let (channel, mut replies) = (communicator.open_channel(RESPONSE_CHANNEL), Vec::new());
-        for request in requests {
-            replies.push((request, channel.receive(started.server_rank).await?));
-        }
-        Ok(replies)
+        let (server, [request_window, response_window]) =
+            (started.server_rank, &mut started.windows);
+        let send_requests = async {
+            let channel = communicator.open_channel(REQUEST_CHANNEL);
+            for message in requests.iter().map(encode_message) {
+                request_window.acquire_credit(&channel, server, message.len()).await;
+                channel.send_bytes(server, message);
+            }
+            JobResult::Ok(())
+        };
+        let receive_responses = async {
+            let (channel, mut responses) =
+                (communicator.open_channel(RESPONSE_CHANNEL), Vec::new());
+            let mut reservation = self.rank.local.reserve_memory(0)?;
+            for _ in &requests {
+                let message = channel.receive_bytes(server).await;
+                reservation.grow(message.len())?;
+                response_window.return_credit(&channel, server, message.len());
+                responses.push(decode_message(&message)?);
+            }
+            JobResult::Ok(responses)
+        };
+        let ((), responses) = tokio::try_join!(biased; send_requests, receive_responses)?;
+        Ok(requests.into_iter().zip(responses).collect())
     }
 }
 

@@ -5,16 +5,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use cutwise_algebra::SortKey;
 use cutwise_expression::{Field, evaluate};
-use cutwise_types::{Batch, NodeId, Result, Value};
+use cutwise_types::{Batch, Result, Value};
 
 /// Each input delivers its rows in the order of `keys`. A key is complete once every unfinished input
 /// has delivered it or a later one.
-pub(super) struct MergeBuffer<'a> {
+pub(super) struct MergeBuffer<'a, Input> {
     keys: &'a [SortKey],
     fields: &'a [Field],
     /// The last key of each unfinished input; `None` before its first row.
-    last_keys: BTreeMap<NodeId, Option<Vec<Value>>>,
-    runs: BTreeMap<NodeId, VecDeque<Run>>,
+    last_keys: BTreeMap<Input, Option<Vec<Value>>>,
+    runs: BTreeMap<Input, VecDeque<Run>>,
     /// The memory of `runs`.
     pub byte_count: usize,
 }
@@ -25,11 +25,11 @@ struct Run {
     taken_count: usize,
 }
 
-impl<'a> MergeBuffer<'a> {
+impl<'a, Input: Copy + Ord> MergeBuffer<'a, Input> {
     pub fn new(
         keys: &'a [SortKey],
         fields: &'a [Field],
-        inputs: impl Iterator<Item = NodeId>,
+        inputs: impl Iterator<Item = Input>,
     ) -> Self {
         Self {
             keys,
@@ -40,7 +40,7 @@ impl<'a> MergeBuffer<'a> {
         }
     }
 
-    pub fn push_run(&mut self, input: NodeId, rows: Batch, is_last: bool) -> Result<()> {
+    pub fn push_run(&mut self, input: Input, rows: Batch, is_last: bool) -> Result<()> {
         if !rows.is_empty() {
             let keys = self.keys.iter().map(|key| evaluate(&key.expr, self.fields, &rows));
             let keys = Batch::new(keys.collect::<Result<_>>()?, rows.row_count);
@@ -59,7 +59,7 @@ impl<'a> MergeBuffer<'a> {
     }
 
     /// Returns the unfinished input without whose next rows no further key is complete.
-    pub fn find_lagging_input(&self) -> Option<NodeId> {
+    pub fn find_lagging_input(&self) -> Option<Input> {
         let lagging_input =
             self.last_keys.iter().min_by(|(_, left), (_, right)| match (left, right) {
                 (Some(left), Some(right)) => compare_keys(self.keys, left, right),
@@ -129,6 +129,8 @@ mod tests {
     use cutwise_expression::ColumnId;
     use cutwise_types::DataType;
 
+    use cutwise_types::NodeId;
+
     use super::*;
 
     fn create_order(is_descending: bool) -> ([SortKey; 1], [Field; 1]) {
@@ -136,7 +138,12 @@ mod tests {
         ([SortKey { expr: field.to_expr(), is_descending, nulls_first: false }], [field])
     }
 
-    fn push_keys(buffer: &mut MergeBuffer, input: u16, keys: &[i64], is_last: bool) -> Vec<i64> {
+    fn push_keys(
+        buffer: &mut MergeBuffer<NodeId>,
+        input: u16,
+        keys: &[i64],
+        is_last: bool,
+    ) -> Vec<i64> {
         let rows: Vec<_> = keys.iter().map(|&key| [Value::Integer(key)]).collect();
         buffer.push_run(NodeId(input), Batch::from_rows(1, &rows), is_last).unwrap();
         let complete_rows = Batch::concatenate(1, &buffer.take_complete_rows());

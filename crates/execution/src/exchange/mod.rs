@@ -8,6 +8,7 @@ mod link_loads;
 mod lookup;
 mod merge_buffer;
 mod other_holders;
+mod peers;
 mod private_rows;
 mod received_rows;
 mod reduce;
@@ -27,12 +28,13 @@ use cutwise_algebra::{Agreement, Combine, Exchange, ExchangeKind, Plan, Shuffle}
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_job::{Failure, JobResult};
-use cutwise_operators::{Relation, combine_batches};
+use cutwise_operators::{Relation, RowSource, combine_batches};
 use cutwise_types::{Batch, NodeSet, Result, SqlState};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::chunks::estimate_sorted_bytes;
 pub(crate) use self::lookup::StartedLookup;
+use self::received_rows::ReceivedRows;
 use self::size_reports::ReportPath;
 pub(crate) use self::size_reports::SizeReports;
 use self::sizes::SizeMeter;
@@ -47,12 +49,16 @@ pub const SHARED_ROWS_CONTEXT: &str = "exchanging the rows whose keys are on sev
 const HEADER_BYTES_PER_COLUMN: u64 = 8;
 const MIN_ABORT_DELAY: Duration = Duration::from_millis(20);
 
+/// The output of an exchange on one rank. The rows of the blocks are not yet combined with the others.
+type MovedRows = (Batch, Vec<SpilledBlock>);
+
 /// One run of an exchange on one rank.
+#[derive(Clone, Copy)]
 struct ExchangeRun<'a> {
     interpreter: &'a Interpreter<'a>,
     fields: &'a [Field],
     senders: &'a NodeSet,
-    meter: SizeMeter,
+    meter: &'a SizeMeter,
     /// Whether relays forward the rows of a `Merge` without waiting for equal keys.
     is_streamed: bool,
     /// Whether this rank's input exceeds the limit, so that a reduction sends none of it.
@@ -69,8 +75,7 @@ impl Interpreter<'_> {
         inputs: StageOutputs,
         communicator: &Communicator,
     ) -> JobResult<StageOutput> {
-        use ExchangeKind::{ToHolders, ToNode, ToOwner};
-        let holds_rows = matches!(exchange.kind, ToHolders { .. } | ToOwner { .. } | ToNode { .. });
+        let holds_rows = uses_holder_index(&exchange.kind);
         match self.exchange_rows(stage, exchange, inputs, communicator).await {
             Err(Failure::Error(error)) if holds_rows && error.state == SqlState::OUT_OF_MEMORY => {
                 Err(error.add_context(SHARED_ROWS_CONTEXT).into())
@@ -123,7 +128,15 @@ impl Interpreter<'_> {
                 ExchangeKind::Reduce { combine: Combine::Concatenate, .. }
                     | ExchangeKind::Broadcast { .. }
                     | ExchangeKind::Shuffle { .. }
+                    | ExchangeKind::ToNode { .. }
             );
+        let may_spill_shared_rows = match &exchange.kind {
+            ExchangeKind::ToHolders { sender_offset, .. } => sender_offset.is_none(),
+            ExchangeKind::ToOwner { source, .. } => {
+                !keyed::precedes_other_index(exchange, source, self.program)
+            }
+            _ => false,
+        };
         let measure = Overflow::Measure { byte_limit, key_count, may_spill };
         let overflow = match &exchange.kind {
             ExchangeKind::ToHolders { sender_offset: Some(_), .. } => Overflow::Skip,
@@ -160,7 +173,14 @@ impl Interpreter<'_> {
             None => Relation::empty(exchange.input.get_fields()).into(),
         };
         let is_complete = input.deferred.is_none() || may_spill && input.spilled.is_some();
-        let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
+        let input = (self.extract_shared_rows(
+            stage.id,
+            exchange,
+            input,
+            may_spill_shared_rows,
+            communicator,
+        ))
+        .await?;
         meter.max_unreported_bytes +=
             HEADER_BYTES_PER_COLUMN * (1 + input.rows.fields.len() as u64);
         let is_tree =
@@ -176,7 +196,9 @@ impl Interpreter<'_> {
             let size = match exchange.kind {
                 // Few of their rows move, and the meter counts those.
                 ExchangeKind::ToHolders { .. } | ExchangeKind::ToOwner { .. } => {
-                    OutputSize { row_count: input.rows.row_count() as u64, ..OutputSize::default() }
+                    let spilled_count = input.spilled.as_ref().map_or(0, RowSource::count_rows);
+                    let row_count = (input.rows.row_count() + spilled_count) as u64;
+                    OutputSize { row_count, ..OutputSize::default() }
                 }
                 _ => self.measure_input(&input, key_count, max_bytes).await?,
             };
@@ -191,13 +213,14 @@ impl Interpreter<'_> {
             interpreter: self,
             fields: &input.rows.fields,
             senders: &exchange.senders,
-            meter,
+            meter: &meter,
             is_streamed: false,
             is_oversize,
-            spilled_blocks: may_spill
+            spilled_blocks: (may_spill || may_spill_shared_rows)
                 .then(|| input.spilled.as_ref().map_or(&[][..], |rows| &rows.blocks)),
         };
-        let rows = self.move_rows(run, exchange, input.rows.batch.clone(), communicator).await;
+        let rows =
+            self.move_rows(run, stage, exchange, input.rows.batch.clone(), communicator).await;
         if matches!(rows, Err(Failure::Oversize { .. })) && !is_tree {
             // An immediate abort would reach the other senders just before they measure their rows.
             sleep(MIN_ABORT_DELAY + start_time.elapsed() / 4).await;
@@ -213,29 +236,36 @@ impl Interpreter<'_> {
     async fn move_rows(
         &self,
         run: ExchangeRun<'_>,
+        stage: &Stage<'_>,
         exchange: &Exchange,
         rows: Batch,
         communicator: &Communicator,
-    ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
+    ) -> JobResult<MovedRows> {
         // A reduction lets all senders measure their rows before it fails.
         if run.is_oversize && !matches!(exchange.kind, ExchangeKind::Reduce { .. }) {
             return Err(run.meter.create_failure());
         }
-        let rows = match &exchange.kind {
+        match &exchange.kind {
             ExchangeKind::Reduce { route, combine, is_streamed } => {
                 let run = ExchangeRun { is_streamed: *is_streamed, ..run };
-                return run.reduce(rows, self.get_route(*route)?, combine, communicator).await;
+                let route = self.get_route(*route)?;
+                let Some(broadcast_route) = stage.broadcast_route else {
+                    return run.reduce(rows, route, combine, None, communicator).await;
+                };
+                let routes = [route, self.get_route(broadcast_route)?];
+                run.reduce_into_broadcast(rows, routes, combine, communicator).await
             }
-            ExchangeKind::Broadcast { route } => {
-                return run.broadcast(rows, self.get_route(*route)?, communicator).await;
+            ExchangeKind::Broadcast { route, .. } => {
+                run.broadcast(rows, self.get_route(*route)?, communicator).await
             }
             ExchangeKind::ToHolders { keys, source, target, receivers, sender_offset: None } => {
                 run.send_to_holders(rows, keys, [source, target], receivers, false, communicator)
                     .await
             }
-            ExchangeKind::ToHolders { .. } => {
-                run.send_to_other_holders(rows, &exchange.kind, communicator).await
-            }
+            ExchangeKind::ToHolders { .. } => Ok((
+                run.send_to_other_holders(rows, &exchange.kind, communicator).await?,
+                Vec::new(),
+            )),
             ExchangeKind::ToOwner { keys, source, combine } => {
                 let needs_live_owner = keyed::precedes_other_index(exchange, source, self.program);
                 run.send_to_owners(rows, keys, source, combine, needs_live_owner, communicator)
@@ -244,15 +274,33 @@ impl Interpreter<'_> {
             ExchangeKind::ToNode { receiver } => {
                 run.send_to_nodes(rows, receiver, communicator).await
             }
-            ExchangeKind::Shuffle(shuffle) => {
-                return run.shuffle(rows, shuffle, communicator).await;
-            }
-        };
-        Ok((rows?, Vec::new()))
+            ExchangeKind::Shuffle(shuffle) => run.shuffle(rows, shuffle, communicator).await,
+        }
     }
 }
 
+fn uses_holder_index(kind: &ExchangeKind) -> bool {
+    matches!(kind, ExchangeKind::ToHolders { .. } | ExchangeKind::ToOwner { .. })
+}
+
 impl ExchangeRun<'_> {
+    /// Returns a run that has no spilled input, and holds its output.
+    fn without_spilling(&self) -> Self {
+        Self { spilled_blocks: None, ..*self }
+    }
+
+    async fn combine_received_rows(
+        &self,
+        combine: &Combine,
+        parts: [ReceivedRows<'_>; 2],
+    ) -> Result<MovedRows> {
+        let [(mut batches, mut blocks), (other_batches, other_blocks)] =
+            parts.map(ReceivedRows::finish);
+        batches.extend(other_batches);
+        blocks.extend(other_blocks);
+        Ok((self.combine_batches(combine, batches).await?, blocks))
+    }
+
     async fn read_block(&self, block: &SpilledBlock) -> Result<Batch> {
         let block = block.clone();
         self.interpreter.compute_rows(usize::MAX, move |_| block.read_rows()).await

@@ -27,7 +27,7 @@ impl ExchangeRun<'_> {
         let fields = &[self.fields, &[Field::new(*id, DataType::BigInt)]].concat();
         let run = ExchangeRun { fields, ..self };
         let (sources, routes_null) = ([source, target], kind.routes_null_key());
-        let mut rows =
+        let (mut rows, _) =
             run.send_to_holders(rows, keys, sources, receivers, routes_null, communicator).await?;
         let select_foreign_rows = run.interpreter.compute_rows(rows.row_count / 8, move |_| {
             let senders = rows.columns.last_mut().expect("the rows end with their sender");

@@ -19,15 +19,17 @@ use cutwise_types::{Batch, ColumnData, Result};
 
 use super::evaluate_keys;
 use crate::interpreter::Interpreter;
-use crate::stage::{Pipeline, StageId, StageOutput};
+use crate::stage::{Pipeline, SpillWriter, SpilledRows, StageId, StageOutput, compute_block_bytes};
 
 impl Interpreter<'_> {
-    /// Moves the rows whose key another rank holds from the deferred part of `input` to its rows.
+    /// Moves the rows whose key another rank holds from the deferred part of `input` to its rows, or
+    /// if they are many and it `may_spill`, to its spilled rows.
     pub(super) async fn extract_shared_rows(
         &self,
         stage: StageId,
         exchange: &Exchange,
         input: StageOutput,
+        may_spill: bool,
         communicator: &Communicator,
     ) -> JobResult<StageOutput> {
         let Some(pipeline) = input.deferred.clone() else { return Ok(input) };
@@ -47,10 +49,12 @@ impl Interpreter<'_> {
             ExchangeKind::ToOwner { combine, .. } => combine.clone(),
             _ => Combine::Concatenate,
         };
+        let max_held_bytes = may_spill.then(|| self.get_max_held_bytes());
         let split_rows = move |context: &LocalContext| {
-            let shared_rows = select_shared_rows(&pipeline, &keys, holders, context)?;
+            let shared_rows =
+                select_shared_rows(&pipeline, &keys, holders, max_held_bytes, context)?;
             if !keeps_private_rows {
-                return Ok(shared_rows.into());
+                return Ok(shared_rows);
             }
             let is_merged = |key_count| matches!(&pipeline.plan, Plan::Aggregate(aggregate) if !aggregate.is_optional && aggregate.group_by.len() == key_count);
             let combine = match combine {
@@ -63,7 +67,7 @@ impl Interpreter<'_> {
                 let plan = &mut Arc::make_mut(&mut private_rows).plan;
                 *plan = merge_groups(std::mem::take(plan), key_count, functions);
             }
-            Ok(StageOutput { deferred: Some(private_rows), ..shared_rows.into() })
+            Ok(StageOutput { deferred: Some(private_rows), ..shared_rows })
         };
         Ok(self.compute_rows(usize::MAX, split_rows).await?)
     }
@@ -90,28 +94,45 @@ fn select_shared_rows(
     pipeline: &Pipeline,
     keys: &[Expr],
     holders: Arc<HolderMap>,
+    mut max_held_bytes: Option<usize>,
     context: &LocalContext,
-) -> Result<Relation> {
+) -> Result<StageOutput> {
     let Pipeline { plan, .. } = pipeline;
     let fields = plan.get_fields();
     if holders.is_empty() {
-        return Ok(Relation::empty(fields));
+        return Ok(Relation::empty(fields).into());
     }
     let mut lookup = HolderLookup::new(holders.clone());
     let (mut chunks, mut reservation) = (Vec::new(), context.reserve_memory(0)?);
+    let mut writer = SpillWriter::default();
     let sink = &mut |chunk: Batch| {
         let rows = chunk.filter(&test_keys(&mut lookup, &evaluate_keys(keys, &fields, &chunk)?));
-        reservation.grow(rows.estimate_bytes())?;
-        chunks.extend((!rows.is_empty()).then_some(rows));
-        Ok(ControlFlow::Continue(()))
+        if rows.is_empty() {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let mut growth = reservation.grow(rows.estimate_bytes());
+        chunks.push(rows);
+        if let Some(max_bytes) = &mut max_held_bytes
+            && (growth.is_err() || reservation.get_byte_count() > *max_bytes)
+        {
+            writer.write_batches(std::mem::take(&mut chunks), context)?;
+            *max_bytes = compute_block_bytes(context).min(*max_bytes);
+            growth = reservation.resize(0);
+        }
+        growth.map(ControlFlow::Continue)
     };
     let context = &pipeline.create_context(context);
     let _ = match keys {
         [key] => stream_selection(plan, key, select_listed_keys(key, holders), context, sink)?,
         _ => stream_local(plan, context, sink)?,
     };
-    let rows = Batch::concatenate(fields.len(), &chunks);
-    Relation::reserve(fields, rows, &context.resources.memory)
+    if writer.is_empty() {
+        let rows = Batch::concatenate(fields.len(), &chunks);
+        return Ok(Relation::reserve(fields, rows, &context.resources.memory)?.into());
+    }
+    writer.write_batches(chunks, context)?;
+    let spilled = Some(SpilledRows { blocks: writer.finish(), ..SpilledRows::default() });
+    Ok(StageOutput { spilled, ..Relation::empty(fields).into() })
 }
 
 /// Applies [`Combine::Merge`] as an operator, which can spill. The output columns have new ids.
@@ -134,10 +155,11 @@ pub(super) fn merge_groups(
 fn exclude_keys(
     pipeline: Arc<Pipeline>,
     keys: &[Expr],
-    shared_rows: &Relation,
+    shared_rows: &StageOutput,
     id: RelationId,
 ) -> Result<Arc<Pipeline>> {
-    if shared_rows.row_count() == 0 {
+    let StageOutput { rows: shared_rows, spilled, .. } = shared_rows;
+    if shared_rows.row_count() == 0 && spilled.is_none() {
         return Ok(pipeline);
     }
     let Pipeline { plan, mut relations } = Arc::unwrap_or_clone(pipeline);
@@ -150,9 +172,23 @@ fn exclude_keys(
         nulls_equal: true,
     };
     let join_keys = keys.iter().zip(&fields).map(create_key).collect();
-    let batch = evaluate_keys(keys, &shared_rows.fields, &shared_rows.batch)?;
-    let reservation = shared_rows.reservation.clone();
-    relations.insert(id, Relation { fields: fields.clone(), batch, reservation, source: None });
-    let plan = plan.join(JoinKind::Anti, Plan::Reference { id, fields }, join_keys, None);
-    Ok(Arc::new(Pipeline { plan, relations }))
+    let key_set = if let Some(spilled) = spilled {
+        let rename_field = |field: &Field| columns.allocate_field(field.data_type.clone());
+        let row_fields = Vec::from_iter(shared_rows.fields.iter().map(rename_field));
+        let find_column = |id| {
+            let index = shared_rows.fields.iter().position(|field| field.id == id)?;
+            Some(row_fields[index].to_expr())
+        };
+        let keys = keys.iter().map(|key| key.clone().substitute_columns(&find_column));
+        let group_by = fields.iter().map(|field| field.id).zip(keys).collect();
+        let rows = spilled.clone().into_pipeline(id, row_fields);
+        relations.extend(rows.relations);
+        rows.plan.aggregate(group_by, Vec::new())
+    } else {
+        let batch = evaluate_keys(keys, &shared_rows.fields, &shared_rows.batch)?;
+        let reservation = shared_rows.reservation.clone();
+        relations.insert(id, Relation { fields: fields.clone(), batch, reservation, source: None });
+        Plan::Reference { id, fields }
+    };
+    Ok(Arc::new(Pipeline { plan: plan.join(JoinKind::Anti, key_set, join_keys, None), relations }))
 }

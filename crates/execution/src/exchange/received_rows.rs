@@ -1,7 +1,7 @@
 //! Collects the output of an exchange, in memory or in a spill file.
 
 use cutwise_runtime::Reservation;
-use cutwise_types::{Batch, Result};
+use cutwise_types::{Batch, NodeId, Result};
 
 use super::ExchangeRun;
 use crate::interpreter::Interpreter;
@@ -14,7 +14,8 @@ pub(super) struct ReceivedRows<'a> {
     interpreter: &'a Interpreter<'a>,
     may_spill: bool,
     max_held_bytes: usize,
-    batches: Vec<Batch>,
+    /// Each with its sender.
+    batches: Vec<(NodeId, Batch)>,
     /// The memory of `batches`.
     reservation: Reservation,
     writer: SpillWriter,
@@ -35,14 +36,18 @@ impl<'a> ReceivedRows<'a> {
     }
 
     pub async fn add_rows(&mut self, rows: Batch) -> Result<()> {
+        self.add_sent_rows(self.interpreter.rank.id(), rows).await
+    }
+
+    pub async fn add_sent_rows(&mut self, sender: NodeId, rows: Batch) -> Result<()> {
         let growth = self.reservation.grow(rows.estimate_bytes());
-        self.batches.push(rows);
+        self.batches.push((sender, rows));
         if !self.may_spill {
             return growth;
         }
         if growth.is_err() || self.reservation.get_byte_count() > self.max_held_bytes {
-            let (batches, mut writer) =
-                (std::mem::take(&mut self.batches), std::mem::take(&mut self.writer));
+            let batches = self.batches.drain(..).map(|(_, rows)| rows).collect();
+            let mut writer = std::mem::take(&mut self.writer);
             let write_batches = self.interpreter.compute_rows(usize::MAX, move |context| {
                 writer.write_batches(batches, context).map(|()| writer)
             });
@@ -56,10 +61,16 @@ impl<'a> ReceivedRows<'a> {
 
     /// Adds `rows` of the exchange's held input, whose memory is already reserved.
     pub fn add_reserved_rows(&mut self, rows: Batch) {
-        self.batches.push(rows);
+        self.batches.push((self.interpreter.rank.id(), rows));
     }
 
-    pub fn finish(self) -> (Vec<Batch>, Vec<SpilledBlock>) {
-        (self.batches, self.writer.finish())
+    /// Returns the rows that were not spilled, in an order that does not depend on arrival times.
+    pub fn take_sent_rows(&mut self) -> Vec<(NodeId, Batch)> {
+        self.batches.sort_by_key(|(sender, _)| *sender);
+        std::mem::take(&mut self.batches)
+    }
+
+    pub fn finish(mut self) -> (Vec<Batch>, Vec<SpilledBlock>) {
+        (self.take_sent_rows().into_iter().map(|(_, rows)| rows).collect(), self.writer.finish())
     }
 }

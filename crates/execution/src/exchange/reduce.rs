@@ -18,8 +18,9 @@ use cutwise_topology::{Route, Tree};
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, hash_rows, mix_bits};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
-use super::ExchangeRun;
+use super::broadcast::BroadcastBatch;
 use super::chunks::{
     decode_rows, encode_chunks, estimate_encoded_bytes, list_ascending_keys, sort_rows,
     split_by_weight,
@@ -27,11 +28,18 @@ use super::chunks::{
 use super::delivered_chunks::{omit_delivered_chunks, take_delivered_chunks};
 use super::merge_buffer::MergeBuffer;
 use super::received_rows::ReceivedRows;
+use super::{ExchangeRun, MovedRows};
 use crate::stage::SpilledBlock;
 
 const HASH_RANGE: usize = 1 << 16;
 /// A streaming relay holds rows until they have this many bytes, so that they share a message.
 const COALESCED_BYTES: usize = 400;
+/// A root forwards the expected rows in about this many batches, of at most `MAX_FORWARDED_BYTES`.
+const FORWARDED_BATCH_COUNT: u64 = 12;
+const MAX_FORWARDED_BYTES: u64 = 64 << 10;
+
+/// Takes the root's rows as they are merged, each batch with its logical time.
+type Forwarder = mpsc::Sender<(BroadcastBatch, u32)>;
 
 #[derive(Serialize, Deserialize)]
 struct Chunk {
@@ -63,8 +71,9 @@ impl ExchangeRun<'_> {
         rows: Batch,
         route: &Route,
         combine: &Combine,
+        forwarder: Option<Forwarder>,
         communicator: &Communicator,
-    ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
+    ) -> JobResult<MovedRows> {
         let rank = communicator.rank();
         let is_root = rank == route.trees[0].0.root;
         let rows = if matches!(combine, Combine::Concatenate) || is_root || rows.row_count < 2 {
@@ -102,6 +111,9 @@ impl ExchangeRun<'_> {
             });
         let mut stripes: Vec<Stripe> = stripes.collect();
         let own_blocks = self.spilled_blocks.unwrap_or_default();
+        if let Some(forwarder) = forwarder.filter(|_| is_root) {
+            return self.forward_merged_rows(rows, stripes, combine, forwarder).await;
+        }
         if is_root {
             let collections = stripes.into_iter().map(Stripe::collect_rows).collect::<Vec<_>>();
             let (mut batches, mut blocks) = (Vec::new(), own_blocks.to_vec());
@@ -142,6 +154,66 @@ impl ExchangeRun<'_> {
         };
         try_join_all(groups.map(run_group).collect::<Vec<_>>()).await?;
         Ok((Batch::empty(self.fields.len()), Vec::new()))
+    }
+
+    /// Runs on the root. A key is forwarded more than once only if a sender has spilled.
+    async fn forward_merged_rows(
+        &self,
+        own_rows: Batch,
+        mut stripes: Vec<Stripe<'_>>,
+        combine: &Combine,
+        forwarder: Forwarder,
+    ) -> JobResult<MovedRows> {
+        let (rank, key_count) = (self.interpreter.rank, count_sort_keys(combine));
+        let mut received = ReceivedRows::new(self, 1);
+        for block in self.spilled_blocks.unwrap_or_default() {
+            let rows = self.read_block(block).await?;
+            forwarder.send(((rows.clone(), false), 0)).await.ok();
+            received.add_rows(rows).await?;
+        }
+        let mut inputs = Vec::new();
+        for stripe in &stripes {
+            inputs.extend(stripe.pending_children.iter().map(|child| (stripe.index, child)));
+        }
+        let (keys, fields) = (list_ascending_keys(self.fields, key_count), self.fields.to_vec());
+        let mut buffer = MergeBuffer::new(&keys, self.fields, inputs.into_iter());
+        let sort = self.interpreter.compute_rows(own_rows.row_count, move |context| {
+            sort_rows(own_rows, &fields, key_count, context)
+        });
+        buffer.push_run((0, rank.id()), sort.await?, true)?;
+        let batch_bytes =
+            (self.meter.limit.merged_bytes / FORWARDED_BATCH_COUNT).min(MAX_FORWARDED_BYTES);
+        let mut reservation = rank.local.reserve_memory(0)?;
+        loop {
+            let mut byte_count = 0;
+            while byte_count <= batch_bytes
+                && let Some((index, child)) = buffer.find_lagging_input()
+            {
+                let chunk = stripes[index].channel.receive::<Chunk>(child).await?;
+                let is_last = stripes[index].account_for_chunk(child, &chunk)?;
+                buffer.push_run(
+                    (index, child),
+                    decode_rows(&chunk.rows, self.fields.len())?,
+                    is_last,
+                )?;
+                reservation.resize(buffer.byte_count)?;
+                byte_count += chunk.rows.len() as u64;
+            }
+            let is_last = buffer.count_unfinished_inputs() == 0;
+            if is_last {
+                stripes.iter().try_for_each(Stripe::check_contribution)?;
+            }
+            let rows = self.combine_batches(combine, buffer.take_complete_rows()).await?;
+            if is_last || !rows.is_empty() {
+                let time = stripes.iter().map(|stripe| stripe.channel.get_logical_time()).max();
+                forwarder.send(((rows.clone(), is_last), time.unwrap_or(0))).await.ok();
+                received.add_rows(rows).await?;
+            }
+            if is_last {
+                let (batches, blocks) = received.finish();
+                return Ok((self.combine_batches(combine, batches).await?, blocks));
+            }
+        }
     }
 
     /// Sends each of `blocks` as a sorted run of its own. Relays then merge fewer rows, and the root
@@ -310,6 +382,12 @@ impl Stripe<'_> {
     /// Returns the next chunk's sender and rows, and whether it is that sender's last.
     async fn receive_chunk(&mut self) -> Result<(NodeId, Bytes, bool)> {
         let (child, chunk) = self.channel.receive_any::<Chunk>().await?;
+        let is_last = self.account_for_chunk(child, &chunk)?;
+        Ok((child, chunk.rows, is_last))
+    }
+
+    /// Returns whether `chunk` is the last of `child`.
+    fn account_for_chunk(&mut self, child: NodeId, chunk: &Chunk) -> Result<bool> {
         if !self.pending_children.contains(child) {
             return Err(Error::internal(format!("node {} sent a chunk out of turn", child.0)));
         }
@@ -320,7 +398,7 @@ impl Stripe<'_> {
             self.pending_children.remove(child);
             self.contribution.add(contribution);
         }
-        Ok((child, chunk.rows, chunk.contribution.is_some()))
+        Ok(chunk.contribution.is_some())
     }
 
     /// Runs on the root.
@@ -341,6 +419,12 @@ impl Stripe<'_> {
                 received.add_rows(decode_rows(&chunk, self.run.fields.len())?).await?;
             }
         }
+        self.check_contribution()?;
+        Ok(received.finish())
+    }
+
+    /// Runs on the root, once all children have finished.
+    fn check_contribution(&self) -> JobResult<()> {
         let (sender_count, expected_count) =
             (self.contribution.sender_count, self.run.senders.len());
         if sender_count != expected_count {
@@ -352,7 +436,7 @@ impl Stripe<'_> {
         if self.contribution.is_truncated {
             return Err(self.run.meter.create_failure());
         }
-        Ok(received.finish())
+        Ok(())
     }
 
     /// Returns the chunks that remain to be sent when all children have finished.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_algebra::{JoinKey, JoinKind, Plan, RelationId, Scan};
-use cutwise_collective::Communicator;
+use cutwise_collective::{Communicator, FlowControl};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_job::JobResult;
 use cutwise_operators::{LocalContext, Relation, execute_local};
-use cutwise_runtime::{encode_message, run_compute};
+use cutwise_runtime::{decode_message, encode_message, run_compute};
 use cutwise_segment::{RowDigest, TableSnapshot};
-use cutwise_types::{Batch, Column, DataType, Error, NodeId, NodeSet, Result, Value};
+use cutwise_types::{Batch, Column, DataType, Error, NodeSet, Result, Value};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
@@ -100,18 +100,24 @@ impl SliceServer {
         requests: Communicator,
         responses: Communicator,
     ) -> JobResult<()> {
+        let (mut request_windows, mut response_windows) =
+            (FlowControl::default(), FlowControl::default());
         loop {
-            let mut batch: Vec<(NodeId, SliceRequest)> = vec![requests.receive_any().await?];
-            while let Some(request) = requests.receive_any().now_or_never() {
-                batch.push(request?);
+            let mut messages = vec![requests.receive_any_bytes().await];
+            messages.extend(std::iter::from_fn(|| requests.receive_any_bytes().now_or_never()));
+            let (mut requesters, mut batch) = (Vec::new(), Vec::new());
+            for (requester, message) in messages {
+                request_windows.return_credit(&requests, requester, message.len());
+                requesters.push(requester);
+                batch.push(decode_message(&message)?);
             }
-            let (requesters, batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             let server = self.clone();
             let answers = run_compute(move || server.answer_requests(stamp, &batch)).await?;
             responses.advance_clock(requests.get_logical_time());
             let payloads = Vec::from_iter(answers.iter().map(encode_message));
             self.meter.add_routed_bytes(payloads.iter().map(Bytes::len).sum())?;
             for (requester, payload) in requesters.into_iter().zip(payloads) {
+                response_windows.acquire_credit(&responses, requester, payload.len()).await;
                 responses.send_bytes(requester, payload);
             }
         }

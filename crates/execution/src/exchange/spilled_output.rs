@@ -23,18 +23,18 @@ impl Interpreter<'_> {
         }
         let fields = output.rows.fields.clone();
         let spilled_rows = SpilledRows { blocks, ..SpilledRows::default() };
-        let mut pipeline = spilled_rows.into_pipeline(stage.to_spill_id(), fields.clone());
+        let mut pipeline = spilled_rows.into_pipeline(stage.to_received_id(), fields.clone());
         if let Some(own_rows) = output.deferred.map(Arc::unwrap_or_clone) {
             pipeline.relations.extend(own_rows.relations);
             let inputs = vec![own_rows.plan, pipeline.plan];
             pipeline.plan = Plan::UnionAll { inputs, fields: fields.clone() };
         }
         output.deferred = Some(Arc::new(pipeline));
-        let &ExchangeKind::Reduce { combine: Combine::Merge { key_count, ref functions }, .. } =
-            kind
+        let (ExchangeKind::Reduce { combine, .. } | ExchangeKind::ToOwner { combine, .. }) = kind
         else {
             return Ok(output);
         };
+        let &Combine::Merge { key_count, ref functions } = combine else { return Ok(output) };
         // Merging once gives all consumers the same one of several equal values.
         let input = Plan::Reference { id: stage.to_output_id(), fields: fields.clone() };
         let mut pipeline = Pipeline::bind_inputs(input, &[(stage, output)].into());

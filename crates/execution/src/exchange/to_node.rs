@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use cutwise_algebra::Combine;
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, evaluate};
 use cutwise_job::JobResult;
 use cutwise_topology::Tree;
-use cutwise_types::{Batch, Error, NodeId, Result};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result};
+use tokio::sync::oneshot;
 
-use super::ExchangeRun;
-use super::chunks::{decode_rows, encode_rows};
+use super::peers::{PeerRows, PeerSender};
+use super::received_rows::ReceivedRows;
+use super::{ExchangeRun, MovedRows};
 
 const ROW_CHANNEL: usize = 0;
 const PAIR_CHANNEL: usize = 1;
@@ -25,35 +26,52 @@ impl ExchangeRun<'_> {
         rows: Batch,
         receiver: &Expr,
         communicator: &Communicator,
-    ) -> JobResult<Batch> {
-        let (rank, column_count) = (communicator.rank(), self.fields.len());
-        let mut payloads = self.encode_by_receiver(rows, receiver).await?;
-        let mut received = Vec::from_iter(payloads.remove(&rank));
-        self.meter.add_routed_bytes(payloads.values().map(Bytes::len).sum())?;
-        let pairs = payloads.keys().map(|&receiver| (rank, receiver)).collect();
-        let channel = communicator.open_channel(ROW_CHANNEL).with_multipath(true);
-        payloads.into_iter().for_each(|(receiver, payload)| channel.send_bytes(receiver, payload));
-        let pair_channel = communicator.open_channel(PAIR_CHANNEL);
-        for (sender, _) in
-            deliver_pairs(pairs, self.interpreter.central_tree, &pair_channel).await?
-        {
-            received.push(channel.receive_bytes(sender).await);
-        }
-        let byte_count: usize = received.iter().map(Bytes::len).sum();
-        let batches = self.interpreter.compute_rows(byte_count / 16, move |_| {
-            received.iter().map(|payload| decode_rows(payload, column_count)).collect()
-        });
-        Ok(self.combine_batches(&Combine::Concatenate, batches.await?).await?)
+    ) -> JobResult<MovedRows> {
+        let (rank, channel) = (communicator.rank(), communicator.open_channel(ROW_CHANNEL));
+        let (receiver_sender, all_receivers) = oneshot::channel();
+        let send_rows = async {
+            let (mut own_rows, mut receivers) = (ReceivedRows::new(self, 2), NodeSet::new());
+            let mut sender = PeerSender::new(*self, &channel, &receivers);
+            let mut last_parts = self.divide_by_receiver(rows, receiver).await?;
+            for block in self.spilled_blocks.unwrap_or_default() {
+                let rows = self.read_block(block).await?;
+                let mut parts = self.divide_by_receiver(rows, receiver).await?;
+                own_rows.add_rows(self.take_own_rows(&mut parts)).await?;
+                receivers.extend(parts.keys().copied());
+                sender.send_rows(parts, false).await?;
+            }
+            own_rows.add_reserved_rows(self.take_own_rows(&mut last_parts));
+            receivers.extend(last_parts.keys().copied());
+            receiver_sender.send(receivers).ok();
+            sender.send_rows(last_parts, true).await.map(|()| own_rows)
+        };
+        let (sender_set, all_senders) = oneshot::channel();
+        let find_senders = async {
+            // A failure to send ends the exchange.
+            let Ok(receivers) = all_receivers.await else { return std::future::pending().await };
+            let pairs = receivers.iter().map(|receiver| (rank, receiver)).collect();
+            let channel = communicator.open_channel(PAIR_CHANNEL);
+            let pairs = deliver_pairs(pairs, self.interpreter.central_tree, &channel).await?;
+            sender_set.send(NodeSet::from_iter(pairs.into_iter().map(|pair| pair.0))).ok();
+            JobResult::Ok(())
+        };
+        let senders = async {
+            all_senders.await.map_err(|_| Error::internal("a rank has no list of senders"))
+        };
+        let receive_rows = self.receive_from_peers(&channel, senders);
+        let (own_rows, (), received) =
+            tokio::try_join!(biased; send_rows, find_senders, receive_rows)?;
+        Ok(self.combine_received_rows(&Combine::Concatenate, [own_rows, received]).await?)
     }
 
-    async fn encode_by_receiver(
-        &self,
-        rows: Batch,
-        receiver: &Expr,
-    ) -> Result<BTreeMap<NodeId, Bytes>> {
+    fn take_own_rows(&self, parts: &mut PeerRows) -> Batch {
+        parts.remove(&self.interpreter.rank.id()).unwrap_or_else(|| Batch::empty(self.fields.len()))
+    }
+
+    async fn divide_by_receiver(&self, rows: Batch, receiver: &Expr) -> Result<PeerRows> {
         let (receiver, fields) = (receiver.clone(), self.fields.to_vec());
         let ranks = self.interpreter.central_tree.list_members();
-        let payloads = self.interpreter.compute_rows(rows.row_count, move |_| {
+        let parts = self.interpreter.compute_rows(rows.row_count, move |_| {
             let mut row_indexes: BTreeMap<NodeId, Vec<u32>> = BTreeMap::new();
             for (row, value) in (0..).zip(evaluate(&receiver, &fields, &rows)?.iter()) {
                 let node = (value.as_integer().and_then(|index| index.try_into().ok()).map(NodeId))
@@ -61,11 +79,9 @@ impl ExchangeRun<'_> {
                     .ok_or_else(|| Error::internal(format!("receiver {value:?} is not a rank")))?;
                 row_indexes.entry(node).or_default().push(row);
             }
-            let encode =
-                |(node, indexes): (NodeId, Vec<u32>)| (node, encode_rows(&rows.take(&indexes)));
-            Ok(row_indexes.into_iter().map(encode).collect())
+            Ok(row_indexes.into_iter().map(|(node, indexes)| (node, rows.take(&indexes))).collect())
         });
-        payloads.await
+        parts.await
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwise_algebra::{Plan, RelationId};
+use cutwise_algebra::{Combine, ExchangeKind, Plan, RelationId, RouteIndex};
 use cutwise_types::NodeId;
 
 /// The index of the stage's root operator in the plan's preorder, and so equal on all ranks.
@@ -12,7 +12,7 @@ pub(crate) struct StageId(pub usize);
 impl StageId {
     /// Names the stage's output in pipelines. Plans number their own relations from zero.
     pub fn to_output_id(self) -> RelationId {
-        RelationId(u32::MAX - 3 * self.0 as u32)
+        RelationId(u32::MAX - 4 * self.0 as u32)
     }
 
     /// Names the keys of the rows that the stage's exchange has handled.
@@ -23,6 +23,11 @@ impl StageId {
     /// Names the rows that the stage has spilled.
     pub fn to_spill_id(self) -> RelationId {
         RelationId(self.to_output_id().0 - 2)
+    }
+
+    /// Names the rows that the stage's exchange has received and spilled.
+    pub fn to_received_id(self) -> RelationId {
+        RelationId(self.to_output_id().0 - 3)
     }
 }
 
@@ -37,6 +42,8 @@ pub(crate) struct Stage<'p> {
     pub inputs: BTreeSet<StageId>,
     /// The step of a `Recursive`, which reads the previous iteration as the output of `id`.
     pub step: Option<StageGraph<'p>>,
+    /// If `root` is a `Reduce`, the route of a streamed `Broadcast` of its rows, which has no stage of its own.
+    pub broadcast_route: Option<RouteIndex>,
 }
 
 /// One rank's stages. Each follows its inputs, so the last has the result.
@@ -71,6 +78,22 @@ fn is_collective(plan: &Plan) -> bool {
     }
 }
 
+/// Returns the input and the route of `plan`, if that is a streamed `Broadcast` of a merging `Reduce`.
+fn find_streamed_reduce(plan: &Plan) -> Option<(&Plan, RouteIndex)> {
+    let Plan::Exchange(exchange) = plan else { return None };
+    let ExchangeKind::Broadcast { route, is_streamed: true } = exchange.kind else { return None };
+    let Plan::Exchange(input) = &exchange.input else { return None };
+    matches!(
+        input.kind,
+        ExchangeKind::Reduce {
+            combine: Combine::Merge { key_count: 1.., .. },
+            is_streamed: false,
+            ..
+        }
+    )
+    .then_some((&exchange.input, route))
+}
+
 impl<'p> StageGraph<'p> {
     pub fn new(root: &'p Plan, rank: NodeId, is_active: bool) -> Self {
         let mut builder = Builder { rank, next_index: 0, stages: Vec::new() };
@@ -97,10 +120,19 @@ impl<'p> Builder<'p> {
 
     fn add_stage(&mut self, plan: &'p Plan, is_active: bool, scope: &Scope) -> StageId {
         let (root, is_active) = self.skip_placements(plan, is_active);
-        let id = StageId(self.next_index);
+        let (reduce, broadcast_route) = find_streamed_reduce(root).unzip();
+        self.next_index += usize::from(reduce.is_some());
+        let (root, id) = (reduce.unwrap_or(root), StageId(self.next_index));
         self.next_index += usize::from(is_collective(root));
-        let mut stage =
-            Stage { id, root, is_active, pipeline: None, inputs: BTreeSet::new(), step: None };
+        let mut stage = Stage {
+            id,
+            root,
+            is_active,
+            pipeline: None,
+            inputs: BTreeSet::new(),
+            step: None,
+            broadcast_route,
+        };
         match root {
             Plan::Exchange(exchange) => {
                 let is_sender = exchange.senders.contains(self.rank);

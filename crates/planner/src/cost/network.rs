@@ -41,17 +41,11 @@ pub struct Transfer {
     pub latency_seconds: f64,
     /// The busy time of the busiest link.
     pub busy_seconds: f64,
-    /// Whether an equally long transfer crosses the same cut in the other direction meanwhile.
-    pub is_duplex: bool,
+    /// The share of `busy_seconds` that the transfer adds to the query. It is below 1 if another
+    /// transfer crosses the same cut in the other direction meanwhile.
+    pub time_share: f64,
     /// Further bytes that the statistics could not have shown, and that cause no new plan.
     pub slack_bytes: f64,
-}
-
-impl Transfer {
-    /// Returns the share of its busy time that the transfer adds to the query.
-    pub fn get_time_share(&self) -> f64 {
-        if self.is_duplex { 0.5 } else { 1.0 }
-    }
 }
 
 /// A pass over a route.
@@ -98,6 +92,11 @@ impl<'a> Network<'a> {
     /// Returns the bytes that a link carries in one round.
     pub fn get_round_bytes(&self) -> f64 {
         self.link_rate * self.round_seconds
+    }
+
+    /// Returns the time for which each hop stores a message of `byte_count` bytes before it forwards it.
+    pub fn get_frame_seconds(&self, byte_count: f64) -> f64 {
+        byte_count.min(FRAME_BYTES) / self.link_rate
     }
 
     pub fn get_span(&self, root: NodeId, terminals: &Rc<NodeSet>) -> Span {
@@ -157,14 +156,14 @@ impl<'a> Network<'a> {
         } else {
             terminal_rate
         };
-        let frame_seconds = largest_bytes.min(FRAME_BYTES) / self.link_rate;
+        let frame_seconds = self.get_frame_seconds(largest_bytes);
         Transfer {
             collective: Some(collective),
             total_bytes,
             known_share,
             latency_seconds: span.latency_seconds + span.hop_count * frame_seconds,
             busy_seconds: (total_bytes / total_rate).max(largest_bytes / terminal_rate),
-            is_duplex: false,
+            time_share: 1.0,
             slack_bytes: 0.0,
         }
     }

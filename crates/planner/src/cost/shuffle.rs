@@ -90,7 +90,7 @@ impl Network<'_> {
             known_share: size.known_share,
             latency_seconds: latency_seconds + hop_count * step_seconds + stall_seconds,
             busy_seconds,
-            is_duplex: false,
+            time_share: 1.0,
             slack_bytes: 0.0,
         }
     }
@@ -102,6 +102,16 @@ impl Network<'_> {
             self.get_span(first_sender, &Rc::new(receivers.clone())).farthest_terminal;
         let span = self.get_span(farthest_receiver, senders);
         (DEPTH_RATIO * span.latency_seconds, DEPTH_RATIO * span.hop_count)
+    }
+
+    /// Returns the latency of a typical link. The mean would let a few long links slow every step.
+    pub fn find_least_step_seconds(&self) -> f64 {
+        let latencies = self.graph.get_edges().iter().map(|edge| edge.latency_seconds);
+        let latencies =
+            latencies.filter(|&seconds| seconds > 0.0).sorted_by(f64::total_cmp).collect_vec();
+        latencies
+            .get(latencies.len() / 2)
+            .map_or(self.round_seconds, |median| median.min(self.round_seconds))
     }
 
     /// Minimizes the headers of the steps plus the time that one step adds at each hop.

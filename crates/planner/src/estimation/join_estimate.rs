@@ -26,7 +26,7 @@ pub struct KeyMatch {
     /// The size of the set from which both inputs draw their keys.
     domain_size: f64,
     /// The factor by which frequent keys raise the number of matching pairs.
-    skew_factor: f64,
+    pub skew_factor: f64,
     /// Whether a key filter has already confined both inputs to a part of the domain.
     pub is_filtered: bool,
     /// The factor by which a matching key of the larger set has more rows than another.

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwise_algebra::{Plan, ScanSize};
+use cutwise_algebra::{Plan, RangeCondition, ScanSize};
+use cutwise_expression::Expr;
 
 use crate::alternative::{PlanAlternative, compute_hash};
 use crate::estimation::profile::Profile;
@@ -31,7 +32,7 @@ struct Sources {
     scan_row_counts: BTreeMap<u64, f64>,
     /// The indexes of all exchanges below.
     exchanges: BTreeSet<usize>,
-    /// The signatures of the key columns of the joins above those exchanges.
+    /// The signatures of the key and range columns of the joins above those exchanges.
     key_signatures: BTreeSet<u64>,
 }
 
@@ -70,7 +71,7 @@ fn trace_errors(
 
 impl PlannedQuery {
     /// Predicts the time on the measured `sizes`, if any other exchange grows in proportion to each
-    /// of its inputs.
+    /// of its inputs, and the CPU time shrinks with the most overestimated scan.
     pub fn predict_seconds(
         &self,
         sizes: &BTreeMap<u32, ObservedSize>,
@@ -92,7 +93,11 @@ impl PlannedQuery {
             });
             busy_seconds.get(&estimate.fingerprint).unwrap_or(&0.0) * (growth - 1.0)
         });
+        let scan_errors =
+            self.exchange_estimates.iter().flat_map(|estimate| estimate.iterate_scan_errors(scans));
+        let saved_share = 1.0 - scan_errors.fold(1.0, f64::min);
         self.prediction.seconds + delays.sum::<f64>()
+            - saved_share * self.prediction.compute_seconds
     }
 }
 
@@ -158,13 +163,16 @@ impl Collector {
                 }
             }
             (Plan::Join(join), [left, right]) => {
-                for (key, input) in
-                    join.keys.iter().flat_map(|key| [(&key.left, left), (&key.right, right)])
-                {
-                    let ids = key.get_columns().into_iter();
-                    let columns = ids.filter_map(|id| input.profile.find_column(id));
-                    sources.key_signatures.extend(columns.map(|column| column.signature));
-                }
+                let is_right = |id| right.profile.find_column(id).is_some();
+                let ranges = (join.residual.iter())
+                    .flat_map(|residual| RangeCondition::list_conditions(residual, &is_right))
+                    .flat_map(|condition| [condition.value, condition.bound]);
+                let keys = join.keys.iter().flat_map(|key| [&key.left, &key.right]);
+                let ids = keys.chain(ranges).flat_map(Expr::get_columns);
+                let columns = ids.filter_map(|id| {
+                    left.profile.find_column(id).or_else(|| right.profile.find_column(id))
+                });
+                sources.key_signatures.extend(columns.map(|column| column.signature));
             }
             (Plan::Exchange(_), [input]) => {
                 self.estimates.push(ExchangeEstimate {

@@ -41,11 +41,17 @@ pub fn estimate_period(
         let is_band = start.value.get_columns() == end.value.get_columns()
             || start_source.is_some() && start_source == end_source;
         // The stored periods of a key usually leave no gap.
-        let consecutive_share = key_match.key_counts[side].total / periods.row_count;
+        // A frequent key has more periods, and not more matches for each value.
+        let consecutive_share =
+            key_match.key_counts[side].total / periods.row_count / key_match.skew_factor;
         let share = match estimate_coverage() {
             Some(share) if is_band => share,
             share => share.unwrap_or(0.0).max(consecutive_share),
         };
+        // Correlated times match more often than independent ones.
+        let factors =
+            [periods.estimate_expr(start.value), inputs[1 - side].estimate_expr(start.bound)];
+        let share = share * f64::from(factors[0].match_factor.max(factors[1].match_factor));
         let mut conjuncts = residual.clone().split_conjuncts();
         conjuncts.retain(|conjunct| conjunct != start.conjunct && conjunct != end.conjunct);
         let residual = (!conjuncts.is_empty()).then(|| Expr::join_conjuncts(conjuncts));

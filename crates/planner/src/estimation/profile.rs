@@ -321,6 +321,13 @@ impl Profile {
 
     /// Returns the stored keys that `exprs` equal, if all belong to one stored row.
     pub fn find_key_source<'a>(&self, exprs: impl Iterator<Item = &'a Expr>) -> Option<KeySource> {
+        let exprs = exprs.collect_vec();
+        if let (Some(ids), Some(Partitioner::Owners(source))) =
+            (&self.partition_keys, &self.partitioner)
+            && exprs.iter().map(|expr| expr.as_column()).eq(ids.iter().copied().map(Some))
+        {
+            return Some(KeySource::clone(source));
+        }
         let mut scans = Vec::new();
         let mut keys = Vec::new();
         for expr in exprs {
@@ -343,6 +350,11 @@ impl Profile {
 
     pub fn is_node_name(&self, expr: &Expr) -> bool {
         expr.as_column().is_some() && self.get_origin(expr) == Origin::NodeName
+    }
+
+    /// Drops a partitioner that reads a shared value, which is not visible outside its `Let`.
+    pub fn leave_scope(self) -> Self {
+        Self { partitioner: self.partitioner.filter(Partitioner::is_self_contained), ..self }
     }
 
     /// Drops the placement facts, which do not survive a move to another node.

@@ -69,7 +69,7 @@ pub fn choose_size_limit(
     let delay_seconds = ABORT_RATIO * tolerated_seconds;
     let budget_seconds = planner.context.time_budget.as_secs_f64();
     let max_seconds =
-        (transfer.busy_seconds + delay_seconds).min(budget_seconds / transfer.get_time_share());
+        (transfer.busy_seconds + delay_seconds).min(budget_seconds / transfer.time_share);
     let total_bytes = match transfer.busy_seconds > 0.0 {
         true => max_seconds * transfer.total_bytes / transfer.busy_seconds,
         false => max_seconds * planner.network.link_rate,
@@ -138,7 +138,7 @@ fn streams_join(plan: &Plan) -> bool {
 pub fn check_time_budget(planner: &Planner, routed: &RoutedPlan) -> Result<()> {
     let exchanges = &routed.exchanges;
     let get_known_seconds = |RoutedExchange { transfer, .. }: &RoutedExchange| {
-        transfer.busy_seconds * transfer.known_share * transfer.get_time_share()
+        transfer.busy_seconds * transfer.known_share * transfer.time_share
     };
     let known_seconds: f64 = exchanges.iter().map(get_known_seconds).sum();
     let budget_seconds = planner.context.time_budget.as_secs_f64();

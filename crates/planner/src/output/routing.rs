@@ -193,7 +193,8 @@ impl Router<'_> {
         let forced_count = self.planner.policy.get_forced_wave_count(self.exchanges.len());
         let wave_count = wave_count.max(forced_count.unwrap_or(0.0));
         shuffle.wave_count = wave_count as u16;
-        let step_seconds = (transfer.busy_seconds / wave_count).max(network.round_seconds);
+        let step_seconds =
+            (transfer.busy_seconds / wave_count).max(network.find_least_step_seconds());
         shuffle.step_milliseconds = (1e3 * step_seconds).ceil() as u16;
         shuffle.changes = GraphChanges::new(context.topology, context.graph);
         // Most nodes would be relays anyway, so the plan does not wait for the trees.
@@ -287,7 +288,7 @@ fn fill_transfer(
         Plan::Exchange(exchange) => {
             exchange.limit = limit;
             exchange.senders = NodeSet::clone(&input.nodes);
-            if let ExchangeKind::Reduce { route, .. } | ExchangeKind::Broadcast { route } =
+            if let ExchangeKind::Reduce { route, .. } | ExchangeKind::Broadcast { route, .. } =
                 &mut exchange.kind
             {
                 *route = route_index;

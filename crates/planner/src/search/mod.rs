@@ -27,6 +27,8 @@ const FRONTIER_WIDTHS: [usize; 3] = [0, 3, 12];
 
 #[derive(Default)]
 pub struct SearchState {
+    /// The nodes that the query scans.
+    pub homes: Rc<NodeSet>,
     alternative_count: Cell<usize>,
     /// Optional alternatives are tried while `alternative_count` is below this.
     alternative_budget: usize,
@@ -52,7 +54,8 @@ impl Planner<'_> {
     /// Returns the cheapest plan that has the rows of `plan`, which scans `homes`, on the coordinator.
     pub fn search_plans(&mut self, plan: &Plan, homes: &NodeSet) -> Result<Rc<PlanAlternative>> {
         self.search.alternative_budget = self.policy.get_first_pass_budget();
-        let span = self.network.get_span(self.context.coordinator, &Rc::new(homes.clone()));
+        self.search.homes = Rc::new(homes.clone());
+        let span = self.network.get_span(self.context.coordinator, &self.search.homes);
         let shared_form = share_common_subplans(plan, &self.names);
         let mut best = self.run_pass(plan, shared_form.as_ref())?;
         for frontier_width in FRONTIER_WIDTHS {

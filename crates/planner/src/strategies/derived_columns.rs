@@ -21,16 +21,16 @@ struct OffsetColumn {
     offsets: [i128; 2],
 }
 
-fn is_timestamp(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Timestamp | DataType::TimestampTz)
+fn is_date_or_timestamp(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Date | DataType::Timestamp | DataType::TimestampTz)
 }
 
 impl OffsetColumn {
-    /// Accepts integers and timestamps.
+    /// Accepts integers, dates and timestamps.
     fn parse_expr(expr: &Expr) -> Option<Self> {
         let data_type = expr.get_type();
         let (function, operand, offset) = match expr {
-            _ if !data_type.is_integer() && !is_timestamp(data_type) => return None,
+            _ if !data_type.is_integer() && !is_date_or_timestamp(data_type) => return None,
             Expr::Column(column) => return Some(Self { column: column.clone(), offsets: [0, 0] }),
             _ => match expr.as_call()? {
                 (Function::Cast, [operand]) if *data_type == DataType::BigInt => {
@@ -44,10 +44,10 @@ impl OffsetColumn {
                 _ => return None,
             },
         };
+        let is_integer_sum = operand.get_type().is_integer() && data_type.is_integer();
+        let is_date_sum = [operand.get_type(), data_type] == [&DataType::Date; 2];
         let (offset, day_count) = match offset {
-            Value::Integer(offset) if operand.get_type().is_integer() && data_type.is_integer() => {
-                (i128::from(*offset), 0)
-            }
+            Value::Integer(offset) if is_integer_sum || is_date_sum => (i128::from(*offset), 0),
             Value::Interval(offset) if operand.get_type() == data_type && offset.months == 0 => {
                 (offset.get_total_microseconds(), offset.days)
             }
@@ -117,7 +117,7 @@ impl<'a> ColumnSources<'a> {
         let offset = i64::try_from(low).ok().filter(|_| is_exact)?;
         let offset = match data_type {
             DataType::BigInt => Expr::bigint(offset),
-            DataType::Integer => {
+            DataType::Integer | DataType::Date => {
                 Expr::literal(Value::Integer(i32::try_from(offset).ok()?.into()), DataType::Integer)
             }
             DataType::Timestamp | DataType::TimestampTz => {

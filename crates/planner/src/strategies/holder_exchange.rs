@@ -14,6 +14,7 @@ use crate::cost::network::Transfer;
 use crate::estimation::profile::ColumnProfile;
 use crate::exchange::{MESSAGE_OVERHEAD_BYTES, profile_combined_rows};
 use crate::planner::Planner;
+use crate::strategies::partitioning::Partitioner;
 
 /// A build takes about five round trips from the mesh's centre, and a request to it.
 const BUILD_PASS_COUNT: f64 = 9.0;
@@ -118,6 +119,7 @@ pub fn send_to_owner(
         }
     }
     profile.limit_distinct_counts();
+    profile.partitioner = (keys.len() > 1).then(|| Partitioner::Owners(Rc::new(source.clone())));
     let kind =
         ExchangeKind::ToOwner { keys: keys.to_vec(), source, combine: input.combine.clone() };
     let mut exchange =
@@ -211,15 +213,17 @@ fn price_holder_exchange(
     .max(observed.max_routed_byte_count as f64);
 
     let widespread_seconds = if widespread_share > 0.0 { 2.0 * span.latency_seconds } else { 0.0 };
+    let hop_seconds = network.round_seconds
+        + network.get_frame_seconds(shared_bytes / holders.pair_count.max(1) as f64);
     let transfer = Transfer {
         collective: None,
         total_bytes: (routed_bytes + widespread_bytes).max(busiest_bytes),
         known_share: size
             .known_sent_share
             .max(observed.routed_byte_count as f64 / (routed_bytes + widespread_bytes).max(1.0)),
-        latency_seconds: widespread_seconds.max(max_hop_count * network.round_seconds),
+        latency_seconds: widespread_seconds.max(max_hop_count * hop_seconds),
         busy_seconds: (busiest_bytes + 2.0 * widespread_bytes) / network.link_rate,
-        is_duplex: false,
+        time_share: 1.0,
         slack_bytes: 0.0,
     };
     let rerun_seconds = RERUN_PROBABILITY * 2.0 * span.latency_seconds;

@@ -155,8 +155,10 @@ pub fn create_lookup(
         let request_bytes =
             (profile.estimate_bytes(request_count) - estimate_value_bytes(request_count)).max(0.0);
         let response_bytes = value_bytes + request_count * MATCH_COUNT_BYTES;
-        // Keys and rows move at the same time, each on one path.
-        cold_bytes = request_bytes.max(response_bytes);
+        // Keys and rows move on one path each, and at the same time if there are several requests.
+        let part_count = (request_count / Lookup::MIN_REQUEST_KEY_COUNT as f64).max(1.0);
+        cold_bytes =
+            request_bytes.max(response_bytes) + request_bytes.min(response_bytes) / part_count;
         rate = rate.min(planner.network.link_rate);
     } else if let Some(key_bytes) = key_bytes {
         // The keys of one node are often runs, which take far fewer bytes than a sample of the table's.
@@ -208,6 +210,8 @@ pub fn create_lookup(
     if has_one_requester {
         transfer.known_share = planner.estimator.estimate_message_size(requester).known_share;
         (transfer.total_bytes, transfer.busy_seconds) = (cold_bytes, cold_seconds);
+        let hop_count = planner.network.get_span(home, &requester.nodes).hop_count;
+        transfer.latency_seconds += hop_count * planner.network.get_frame_seconds(cold_bytes);
         transfer.latency_seconds *= 2.0;
         planner.charge_transfer(&mut alternative, transfer, 0);
         let message_seconds = (request_count + slice_row_count) * MESSAGE_ROW_SECONDS;

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use cutwise_algebra::{Join, JoinKey, JoinKind};
+use cutwise_algebra::{Join, JoinKey, JoinKind, KeySource};
 use cutwise_expression::ColumnId;
 use cutwise_topology::Partitions;
 use itertools::Itertools;
@@ -19,6 +19,8 @@ use crate::strategies::join_placement::{has_large_message, swap_sides};
 pub enum Partitioner {
     Hash(Rc<Partitions>),
     Directory(Rc<Directory>),
+    /// A composite key is on a node that holds its index code in this source. Its parts need not be.
+    Owners(Rc<KeySource>),
     /// Each key that `column` of another input has is on a node where `origin` holds for it.
     Matches {
         column: ColumnId,
@@ -26,11 +28,29 @@ pub enum Partitioner {
     },
 }
 
+impl Partitioner {
+    /// Whether it holds outside the sub-plan that established it, whose shared values it may read.
+    pub fn is_self_contained(&self) -> bool {
+        matches!(self, Self::Hash(_) | Self::Owners(_))
+    }
+}
+
+/// Returns the positions of the columns by which a shuffle to all homes of the query has divided `rows`.
+pub fn find_shuffled_columns(planner: &Planner, rows: &PlanAlternative) -> Option<Vec<usize>> {
+    let Some(Partitioner::Hash(partitions)) = &rows.profile.partitioner else { return None };
+    let find_position = |id| rows.profile.columns.iter().position(|column| column.field.id == id);
+    let ids = rows.profile.partition_keys.as_ref();
+    let ids =
+        ids.filter(|_| *partitions == planner.network.choose_partitions(&planner.search.homes))?;
+    ids.iter().copied().map(find_position).collect()
+}
+
 impl std::fmt::Debug for Partitioner {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(match self {
             Self::Hash(_) => "Hash",
             Self::Directory(_) => "Directory",
+            Self::Owners(_) => "Owners",
             Self::Matches { .. } => "Matches",
         })
     }
@@ -78,7 +98,7 @@ fn align_inputs(
                 matches.profile.find_column_mut(&keys[0].left)?.origin = origin.clone();
                 send_to_holders(planner, &matches, second, keys).pop()
             }
-            Partitioner::Matches { .. } => None,
+            Partitioner::Matches { .. } | Partitioner::Owners(_) => None,
         }
     };
     if !has_large_message(planner, second) {

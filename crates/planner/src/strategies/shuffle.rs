@@ -5,6 +5,7 @@ use std::rc::Rc;
 use cutwise_algebra::{Combine, ExchangeKind, Join, JoinKind, KeyRanges, RangeCondition, Shuffle};
 use cutwise_expression::Expr;
 use cutwise_topology::{GraphChanges, Partitions};
+use cutwise_types::NodeSet;
 use itertools::{Itertools, iproduct};
 
 use crate::alternative::{PlanAlternative, PlanAlternatives};
@@ -15,9 +16,14 @@ use crate::planner::Planner;
 use crate::strategies::derived_columns::ColumnSources;
 use crate::strategies::join_placement::has_large_message;
 use crate::strategies::partitioning::Partitioner;
+use crate::strategies::period_join::join_by_periods;
 
 /// The other keys are left out if no value of one key has this share of the rows. Messages are then shorter.
 const MAX_SINGLE_KEY_SHARE: f64 = 1e-4;
+/// Up to this share, a join tries one key as well as all.
+const MAX_TRIED_KEY_SHARE: f64 = 0.01;
+/// A hash of several keys divides each link's rows among about this many messages, at random.
+const HASHED_MESSAGE_COUNT: f64 = 256.0;
 /// A range is this many times as wide as the band, so one row in as many is copied.
 const RANGE_WIDTH_FACTOR: i128 = 32;
 
@@ -41,14 +47,15 @@ fn choose_keys(rows: &Profile, keys: &[Expr]) -> Vec<usize> {
 }
 
 impl Planner<'_> {
-    /// Brings the rows with equal `keys` to one of the nodes of `input`, and combines them.
+    /// Brings the rows with equal `keys` to one of `receivers`, and combines them.
     pub fn partition_rows(
         &self,
         input: &Rc<PlanAlternative>,
         keys: &[Expr],
+        receivers: &Rc<NodeSet>,
     ) -> Rc<PlanAlternative> {
         let keys = choose_keys(&input.profile, keys).into_iter().map(|index| keys[index].clone());
-        self.shuffle_rows(input, &keys.collect_vec(), &self.network.choose_partitions(&input.nodes))
+        self.shuffle_rows(input, &keys.collect_vec(), &self.network.choose_partitions(receivers))
     }
 
     /// Divides the rows among `partitions` by `keys`, and combines them.
@@ -61,7 +68,7 @@ impl Planner<'_> {
         self.create_shuffle(input, keys, KeyRanges::SINGLE_KEYS, partitions, false)
     }
 
-    /// See [`Transfer::is_duplex`](crate::cost::network::Transfer::is_duplex).
+    /// If it `is_duplex`, an equally long shuffle crosses the same cut in the other direction.
     fn create_shuffle(
         &self,
         input: &Rc<PlanAlternative>,
@@ -90,7 +97,7 @@ impl Planner<'_> {
             }
             let mut transfer = self.network.estimate_shuffle(&input.nodes, partitions, size);
             charge_region_cut(self, input, &mut transfer);
-            transfer.is_duplex = is_duplex;
+            transfer.time_share = if is_duplex { 0.5 } else { 1.0 };
             let mut profile = input.profile.clone();
             profile.redistribute(partitions.receivers.len() as f64);
             profile.largest_share = profile.largest_share.max(size.greatest_share);
@@ -129,17 +136,28 @@ impl Planner<'_> {
             let span = profile.estimate_expr(&keys[0]).range.map_or(0.0, |(low, high)| high - low);
             greatest_share = greatest_share.max(ranges.width as f64 / span).min(1.0);
         }
+        let estimate_bytes =
+            |count: f64| count * profile.estimate_bytes((profile.row_count / count).max(1.0));
+        let is_hashed = keys.len() > 1
+            && profile.node_count < HASHED_MESSAGE_COUNT
+            && profile.row_count > HASHED_MESSAGE_COUNT;
+        let growth = match is_hashed {
+            true => {
+                (estimate_bytes(HASHED_MESSAGE_COUNT) / estimate_bytes(profile.node_count)).max(1.0)
+            }
+            false => 1.0,
+        };
         ShuffleSize {
-            sent_bytes: size.sent_bytes,
-            merged_bytes: size.combined_bytes,
-            known_share: size.known_sent_share,
+            sent_bytes: growth * size.sent_bytes,
+            merged_bytes: growth * size.combined_bytes,
+            known_share: size.known_sent_share / growth,
             sender_share: profile.get_busiest_share(),
             greatest_share,
         }
     }
 }
 
-/// Lists the joins that shuffle both inputs: by their equal keys, or by the ranges of a band.
+/// Lists the joins that shuffle both inputs: by their equal keys, or by the ranges of a band or of periods.
 pub fn join_by_shuffle(
     planner: &Planner,
     join: &Join,
@@ -174,11 +192,18 @@ pub fn join_by_shuffle(
             false => (right, &keys[1]),
         };
         let indexes = choose_keys(&larger.profile, larger_keys);
-        joins.push(join_shuffled(keys.map(|keys| {
-            (indexes.iter().map(|&index| keys[index].clone()).collect(), KeyRanges::SINGLE_KEYS)
-        })));
+        let first_share = estimate_greatest_share(&larger.profile, &larger_keys[indexes[0]]);
+        let lengths =
+            [indexes.len()].into_iter().chain((first_share < MAX_TRIED_KEY_SHARE).then_some(1));
+        for length in lengths.dedup() {
+            joins.push(join_shuffled(keys.each_ref().map(|keys| {
+                let keys = indexes[..length].iter().map(|&index| keys[index].clone());
+                (keys.collect(), KeyRanges::SINGLE_KEYS)
+            })));
+        }
     }
-    joins.extend(find_band(join, left, right).map(join_shuffled));
+    let band_join = find_band(join, left, right).map(join_shuffled);
+    joins.extend(band_join.or_else(|| join_by_periods(planner, join, [left, right], &partitions)));
     joins
 }
 

@@ -12,6 +12,9 @@ use crate::strategies::first_groups::plan_first_groups;
 use crate::strategies::prefix_join::plan_prefix_join;
 use crate::strategies::top_groups::plan_top_groups;
 
+/// The root of a `Top` holds this share of its memory for each of its links.
+const MAX_TOP_MEMORY_SHARE: f64 = 1.0 / 64.0;
+
 /// An exchange does not keep row order, so the final sort runs on the coordinator.
 pub fn plan_sort(
     planner: &Planner,
@@ -67,6 +70,14 @@ fn keep_top_rows(
     }
     let top =
         planner.derive_alternative(Plan::default().sort(keys.to_vec(), 0, Some(limit)), input);
-    let combine = Combine::Top { keys: keys.to_vec(), limit };
+    // An exchange holds the rows of a `Top`, whereas it spills those that it concatenates.
+    let columns = top.profile.columns.iter();
+    let row_bytes: f64 = columns.map(|column| 8.0 + column.estimate.value_bytes).sum();
+    let fits_memory =
+        limit as f64 * row_bytes <= MAX_TOP_MEMORY_SHARE * planner.context.memory_bytes as f64;
+    let combine = match fits_memory {
+        true => Combine::Top { keys: keys.to_vec(), limit },
+        false => Combine::Concatenate,
+    };
     planner.estimator.apply_feedback(PlanAlternative { combine, ..top })
 }

@@ -19,6 +19,7 @@ use crate::strategies::key_filter::prepare_semijoin;
 use crate::strategies::outer_join::{
     join_cheapest, move_to_keys, should_keep_in_place, test_matches,
 };
+use crate::strategies::partitioning::{Partitioner, find_shuffled_columns};
 
 /// Joining two unions takes an exchange for each pair of their inputs.
 const MAX_SPLIT_INPUT_COUNT: usize = 32;
@@ -33,7 +34,33 @@ pub fn plan_union(
     let cheapest = inputs.iter().map(|alternatives| alternatives[0].clone()).collect();
     let gathered =
         inputs.iter().map(|alternatives| planner.gather_cheapest(alternatives)).try_collect()?;
-    Ok(vec![planner.create_union(cheapest, fields), planner.create_union(gathered, fields)])
+    let mut unions =
+        vec![planner.create_union(cheapest, fields), planner.create_union(gathered, fields)];
+    unions.extend(unite_shuffled_inputs(planner, &inputs, fields));
+    Ok(unions)
+}
+
+/// If each input can be shuffled by the same columns, so is their union.
+fn unite_shuffled_inputs(
+    planner: &Planner,
+    inputs: &[PlanAlternatives],
+    fields: &[Field],
+) -> Option<Rc<PlanAlternative>> {
+    let positions = inputs.first()?.iter().find_map(|rows| find_shuffled_columns(planner, rows))?;
+    let is_aligned = |rows: &&Rc<PlanAlternative>| {
+        let has_type =
+            |&index: &usize| rows.profile.columns[index].field.data_type == fields[index].data_type;
+        find_shuffled_columns(planner, rows).as_ref() == Some(&positions)
+            && positions.iter().all(has_type)
+    };
+    let parts = inputs.iter().map(|alternatives| alternatives.iter().find(is_aligned).cloned());
+    let parts = parts.collect::<Option<Vec<_>>>()?;
+    let partitioner = parts[0].profile.partitioner.clone();
+    let mut union = planner.create_union(parts, fields);
+    let profile = &mut Rc::make_mut(&mut union).profile;
+    profile.partition_keys = Some(positions.iter().map(|&index| fields[index].id).collect());
+    profile.partitioner = partitioner;
+    Some(union)
 }
 
 impl Planner<'_> {
@@ -190,7 +217,13 @@ fn split_by_origin<'a>(
     keys: impl Iterator<Item = &'a Expr>,
 ) -> Option<PlanAlternatives> {
     let mut keys = keys.filter(|key| rows.profile.get_origin(key) == Origin::Unknown).peekable();
-    if rows.profile.partitioner.is_some() || keys.peek().is_none() {
+    if rows
+        .profile
+        .partitioner
+        .as_ref()
+        .is_some_and(|partitioner| !matches!(partitioner, Partitioner::Owners(_)))
+        || keys.peek().is_none()
+    {
         return None;
     }
     let inputs = split_union(planner, rows)?;

@@ -248,7 +248,7 @@ impl<'a> Simulator<'a> {
             ExchangeKind::Reduce { route, .. } => {
                 NodeSet::single(self.get_route_root(*route, &exchange.senders))
             }
-            ExchangeKind::Broadcast { route } => {
+            ExchangeKind::Broadcast { route, .. } => {
                 assert_eq!(exchange.senders, NodeSet::single(self.get_route_root(*route, active)));
                 active.clone()
             }

@@ -14,7 +14,7 @@ use cutwise_algebra::{Combine, Shuffle};
 use cutwise_collective::{Communicator, FlowControl};
 use cutwise_job::JobResult;
 use cutwise_runtime::{Reservation, decode_message, encode_message};
-use cutwise_topology::ShuffleDemand;
+use cutwise_topology::{ShuffleDemand, Tree};
 use cutwise_types::{Batch, Error, NodeId, Result};
 use futures::future::{try_join, try_join_all};
 use tokio::sync::mpsc;
@@ -27,6 +27,8 @@ use crate::stage::{SpillWriter, SpilledBlock};
 
 /// A step's further pieces take another message.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
+
+const CHECK_CHANNEL: usize = 0;
 
 /// The pieces of one step on one link, and their memory.
 type StepInput = (Vec<Piece>, Reservation);
@@ -45,8 +47,27 @@ impl ExchangeRun<'_> {
         shuffle: &Shuffle,
         channel: &Communicator,
     ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
-        let relay =
-            Arc::new(Relay::new(self.build_schedule(shuffle).await?, shuffle, self.fields)?);
+        let (schedule, digest) = self.build_schedule(shuffle).await?;
+        let (tree, check_channel) =
+            (&self.interpreter.rank.control_tree, channel.open_channel(CHECK_CHANNEL));
+        let check = check_trees(Tree::clone(tree), digest, check_channel.open_control_channel());
+        let move_rows = self.follow_schedule(rows, schedule, shuffle, channel);
+        // The answer waits for every stage of the coordinator. No other rank needs to wait.
+        if channel.rank() == tree.root {
+            return Ok(try_join(check, move_rows).await?.1);
+        }
+        self.interpreter.start_service(check)?;
+        move_rows.await
+    }
+
+    async fn follow_schedule(
+        &self,
+        rows: Batch,
+        schedule: Schedule,
+        shuffle: &Shuffle,
+        channel: &Communicator,
+    ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
+        let relay = Arc::new(Relay::new(schedule, shuffle, self.fields)?);
         let own_rows = self.divide_own_rows(&relay, rows).await?;
         // While a rank waits for credit, it must take its neighbours' messages up to its own step. The
         // rank with the earliest step then gets all its credit, so the cycles of links cannot deadlock.
@@ -61,7 +82,8 @@ impl ExchangeRun<'_> {
         Ok((self.combine_batches(&Combine::Concatenate, batches).await?, blocks))
     }
 
-    async fn build_schedule(&self, shuffle: &Shuffle) -> Result<Schedule> {
+    /// Also returns the digest of all ranks' schedules.
+    async fn build_schedule(&self, shuffle: &Shuffle) -> Result<(Schedule, u64)> {
         let (shuffle, senders) = (shuffle.clone(), self.senders.clone());
         let topology = self.interpreter.rank.catalog.topology.clone();
         let build_schedule = self.interpreter.compute_rows(usize::MAX, move |context| {
@@ -70,7 +92,7 @@ impl ExchangeRun<'_> {
                 .compute_trees(&topology)
                 .filter(|trees| !trees.trees.is_empty())
                 .ok_or_else(|| Error::internal("a sender of a shuffle reaches no receiver"))?;
-            Ok(Schedule::new(&trees, &shuffle, context.rank))
+            Ok((Schedule::new(&trees, &shuffle, context.rank), trees.digest))
         });
         build_schedule.await
     }
@@ -167,6 +189,21 @@ impl ExchangeRun<'_> {
     }
 }
 
+/// Fails on some member of `tree` unless all pass the same `digest`, and then never ends on the root.
+/// Ranks with different trees would lose rows, or restore wrong keys.
+async fn check_trees(tree: Tree, digest: u64, channel: Communicator) -> JobResult<()> {
+    let digests = channel.receive_from_children::<u64>(&tree).await?;
+    if let Some((child, _)) = digests.into_iter().find(|&(_, other)| other != digest) {
+        let nodes = [child, channel.rank()].map(|node| node.0);
+        let message = format!("the nodes {nodes:?} computed different trees for a shuffle");
+        return Err(Error::internal(message).into());
+    }
+    if let Some(parent) = tree.get_parent(channel.rank()) {
+        channel.send(parent, &digest);
+    }
+    Ok(())
+}
+
 async fn send_pieces(
     mut pieces: &[Piece],
     neighbour: NodeId,
@@ -187,5 +224,26 @@ async fn send_pieces(
             return;
         }
         pieces = remainder;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_collective::LocalNetwork;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_different_digest_fails_the_check() {
+        let parents = (0..7u16).map(|index| index.checked_sub(1).map(|index| NodeId(index / 2)));
+        let tree = Tree { root: NodeId(0), parents: parents.collect() };
+        for different_rank in 0..8 {
+            let network = LocalNetwork::new(7);
+            let checks = (0..7).map(|rank| {
+                let channel = network.create_communicator(NodeId(rank));
+                check_trees(tree.clone(), (rank == different_rank).into(), channel)
+            });
+            assert_eq!(try_join_all(checks).await.is_ok(), different_rank == 7);
+        }
     }
 }

@@ -7,16 +7,15 @@ use cutwise_algebra::{Combine, Shuffle};
 use cutwise_expression::{Expr, Field};
 use cutwise_holders::compute_codes;
 use cutwise_operators::{LocalContext, combine_batches};
-use cutwise_types::{Batch, Column, ColumnData, Error, Result, hash_rows};
+use cutwise_types::calendar::Infinity;
+use cutwise_types::{Batch, Column, ColumnData, DataType, Error, Result, hash_rows};
 use serde::{Deserialize, Serialize};
 
 use super::schedule::{Link, Schedule, Step};
 use super::slots::{KeyPosition, SlotMapping};
-use crate::exchange::chunks::{decode_rows, encode_rows};
+use crate::exchange::chunks::{decode_rows, encode_rows, split_into_pieces};
 use crate::exchange::evaluate_keys;
 
-/// The decoded size of a piece.
-const MAX_PIECE_BYTES: usize = 1 << 20;
 /// A wave may exceed twice a sender's mean by this many rows. Further ones are dealt to all waves.
 const WAVE_SLACK_ROW_COUNT: usize = 64;
 
@@ -98,7 +97,15 @@ impl Relay {
     fn locate_rows(&self, rows: &Batch) -> Result<Vec<(i64, KeyPosition)>> {
         let keys = evaluate_keys(&self.keys[..1], &self.fields, &self.remove_copy_column(rows))?;
         let locate = |(code, (salt, is_copy))| (code, self.mapping.locate_key(code, salt, is_copy));
-        Ok(compute_codes(&keys).into_iter().zip(self.list_salts(rows)?).map(locate).collect())
+        let mut codes = compute_codes(&keys);
+        if self.mapping.ranges.width > 1 && *self.keys[0].get_type() == DataType::Date {
+            // No offset changes an infinite date, so it needs the code of an infinite timestamp.
+            for code in &mut codes {
+                let infinity = Infinity::from_integer(*code, &DataType::Date);
+                *code = infinity.map_or(*code, |value| value.to_integer(&DataType::Timestamp));
+            }
+        }
+        Ok(codes.into_iter().zip(self.list_salts(rows)?).map(locate).collect())
     }
 
     /// Appends a copy of each row whose keys span the ranges of two receivers.
@@ -267,11 +274,6 @@ impl Relay {
 }
 
 fn append_pieces(rows: &Batch, is_compact: bool, pieces: &mut Vec<Piece>) {
-    let row_count = rows.row_count;
-    if row_count > 1 && rows.count_referenced_bytes() > MAX_PIECE_BYTES {
-        append_pieces(&rows.slice(0..row_count / 2), is_compact, pieces);
-        append_pieces(&rows.slice(row_count / 2..row_count), is_compact, pieces);
-    } else if row_count > 0 {
-        pieces.push(Piece { is_compact, rows: encode_rows(rows) });
-    }
+    let encode_piece = |rows| Piece { is_compact, rows: encode_rows(rows) };
+    pieces.extend(split_into_pieces(rows).iter().map(encode_piece));
 }

@@ -13,6 +13,10 @@ use cutwise_types::NodeId;
 
 pub(super) type Step = i64;
 
+/// A link that is longer than a step gets this many times the excess as further delay. Steps are not paced, so
+/// that costs only headers, and its jitter and retransmissions then hold up no other link.
+const SLACK_RATIO: f64 = 1.5;
+
 pub(super) struct Schedule {
     pub wave_count: usize,
     pub partitions: Vec<Partition>,
@@ -44,7 +48,8 @@ impl Schedule {
         // One step transmits the message, and the others cover its latency.
         let compute_delay = |source, target| {
             let edge = graph.find_edge_index(source, target).map(|index| graph.get_edges()[index]);
-            1 + edge.map_or(0, |edge| (edge.latency_seconds / step_seconds).ceil() as Step)
+            let step_count = edge.map_or(0.0, |edge| edge.latency_seconds / step_seconds);
+            1 + (step_count + SLACK_RATIO * (step_count - 1.0).max(0.0)).ceil() as Step
         };
         let (mut inputs, mut outputs) = (BTreeMap::new(), BTreeMap::new());
         let mut partitions = Vec::new();

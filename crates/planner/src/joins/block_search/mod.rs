@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use cutwise_algebra::{AggregateCall, JoinKind, Plan, pass_fields};
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{DataType, Result};
+use cutwise_types::{DataType, NodeId, Result};
 use itertools::Itertools;
 
 use crate::alternative::{PlanAlternative, PlanAlternatives};
@@ -182,6 +182,7 @@ impl<'a> BlockSearch<'a> {
             &block.weigh_variables(&block.variables, &atom_rows),
         );
         planner.search.has_untried_joins.update(|has_any| has_any || !enumerator.is_complete);
+        let cycle_home = self.find_cycle_home(&atom_rows);
         let mut frontier = sub_plans.keys().copied().collect_vec();
         for atom_count in 2..=block.atoms.len() {
             let mut level: JoinSpace = (enumerator.space.iter())
@@ -196,7 +197,8 @@ impl<'a> BlockSearch<'a> {
             }
             for (&atoms, right_inputs) in &level {
                 let is_required = enumerator.space.contains_key(&atoms);
-                let joins = self.plan_set(atoms, right_inputs, is_required, &sub_plans)?;
+                let joins =
+                    self.plan_set(atoms, right_inputs, is_required, cycle_home, &sub_plans)?;
                 sub_plans.insert(atoms, joins);
             }
             if is_widened {
@@ -206,12 +208,26 @@ impl<'a> BlockSearch<'a> {
         Ok(sub_plans.remove(&block.get_all_atoms()).unwrap_or_default())
     }
 
+    /// Returns the node that has all atoms, if their keys form a cycle. Its operators join those at once,
+    /// without the intermediate rows that the estimates describe, provided that no exchange divides them.
+    fn find_cycle_home(&self, atom_rows: &[PlanAlternatives]) -> Option<NodeId> {
+        let homes = atom_rows.iter().map(|rows| rows[0].get_only_node());
+        let home = homes.into_iter().all_equal_value().ok()??;
+        let block = &self.block;
+        let edges = block.variables.iter().map(|fields| block.list_atoms(fields)).unique();
+        let edge_count: usize = edges.map(|atoms| atoms.len().saturating_sub(1)).sum();
+        let is_inner = block.atoms.iter().all(|atom| atom.dependency.is_none());
+        let is_cycle = is_inner && block.atoms.len() > 2 && edge_count >= block.atoms.len();
+        (is_cycle && self.planner.options.placement_search).then_some(home)
+    }
+
     /// Unless the set `is_required`, it gets no sub-plan that cannot improve the best plan.
     fn plan_set(
         &self,
         atoms: AtomSet,
         right_inputs: &BTreeSet<AtomSet>,
         is_required: bool,
+        cycle_home: Option<NodeId>,
         sub_plans: &SubPlans,
     ) -> Result<Vec<SubPlan>> {
         let mut joins = Vec::new();
@@ -220,6 +236,9 @@ impl<'a> BlockSearch<'a> {
             let needs_join = is_required && joins.is_empty();
             joins.extend(self.join_sets(atoms.difference(right), right, needs_join, sub_plans));
             self.planner.search.exchanges.clear();
+            joins.retain(|join| {
+                cycle_home.is_none() || join.alternative.get_only_node() == cycle_home
+            });
             joins = self.prune_sub_plans(joins);
         }
         joins.retain(|join| {

@@ -13,6 +13,7 @@ use crate::joins::measure::{Product, coalesce_count};
 use crate::output::explain::JoinTrace;
 use crate::sharing::join_input_costs;
 use crate::strategies::join_placement::{create_join, join_at_left, join_elsewhere, swap_sides};
+use crate::strategies::nearest_rows::{is_repeatable_history, keep_nearest_rows};
 
 impl BlockSearch<'_> {
     /// With `needs_join`, returns a join even if it cannot improve the best plan.
@@ -34,9 +35,10 @@ impl BlockSearch<'_> {
         };
         let swapped_join = (join.kind == JoinKind::Inner).then(|| swap_sides(&join));
         let mut joins = Vec::new();
-        for (left, right) in
-            sub_plans[&left_atoms].iter().cartesian_product(&sub_plans[&right_atoms])
-        {
+        let pairs = sub_plans[&left_atoms].iter().cartesian_product(&sub_plans[&right_atoms]);
+        let reduced_pairs =
+            self.reduce_histories(&join, &predicate, [left_atoms, right_atoms], sub_plans);
+        for (left, right) in pairs.chain(reduced_pairs.iter().map(|[left, right]| (left, right))) {
             let (cost, _) =
                 join_input_costs(&[left.alternative.clone(), right.alternative.clone()]);
             if !(planner.may_improve(&cost, &[&left.alternative, &right.alternative])
@@ -77,6 +79,56 @@ impl BlockSearch<'_> {
             );
         }
         joins
+    }
+
+    /// Lists further inputs for `join` if it is an as-of join, which `predicate` filters.
+    fn reduce_histories(
+        &self,
+        join: &Join,
+        predicate: &Expr,
+        atoms: [AtomSet; 2],
+        sub_plans: &SubPlans,
+    ) -> Vec<[SubPlan; 2]> {
+        let (planner, mut pairs) = (self.planner, Vec::new());
+        if join.residual.is_none()
+            || !planner.options.semijoin_reduction
+            || !planner.has_search_budget()
+        {
+            return pairs;
+        }
+        let all_atoms = atoms[0].union(atoms[1]);
+        let is_needed = |id| {
+            let factors = self.measures.iter().flat_map(|measure| &measure.factors);
+            let mut exprs = factors.map(|factor| &factor.expr).chain([predicate]);
+            exprs.any(|expr| expr.get_columns().contains(&id))
+                || self.list_needed_columns(all_atoms).contains(&id)
+        };
+        for side in (0..2).filter(|&side| side == 1 || join.kind == JoinKind::Inner) {
+            let plan = atoms[side].get_only_atom().map(|atom| self.block.atoms[atom].plan);
+            let probes = sub_plans[&atoms[1 - side]].first();
+            let Some(probes) = probes.filter(|_| plan.is_some_and(is_repeatable_history)) else {
+                continue;
+            };
+            let join = &if side == 1 { join.clone() } else { swap_sides(join) };
+            for history in &sub_plans[&atoms[side]] {
+                let Some((shared_probes, replacements)) = keep_nearest_rows(
+                    planner,
+                    join,
+                    &probes.alternative,
+                    &history.alternative,
+                    &is_needed,
+                ) else {
+                    continue;
+                };
+                pairs.extend(replacements.into_iter().map(|alternative| {
+                    let probes = SubPlan { alternative: shared_probes.clone(), ..probes.clone() };
+                    let mut pair = [probes, SubPlan { alternative, ..history.clone() }];
+                    pair.rotate_left(1 - side);
+                    pair
+                }));
+            }
+        }
+        pairs
     }
 
     fn build_inner_join(
