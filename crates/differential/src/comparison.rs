@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_types::{Result, SqlState};
+use cutwise_types::{Error, Result, SqlState};
 
-use crate::generator::Step;
+use crate::generator::{QuerySource, Step};
 use crate::{Answer, Cluster, Database, Postgres, Scenario};
 
-const STRATEGIES: [&str; 7] =
-    ["Reduce", "Broadcast", "ToHolders", "ToOwner", "Shuffle", "Lookup", "Recursive"];
+const STRATEGIES: [&str; 8] =
+    ["Reduce", "Broadcast", "ToHolders", "ToOwner", "ToNode", "Shuffle", "Lookup", "Recursive"];
+/// A step with a forced operator fails if none of this many perturbation seeds gives it.
+const MAX_FORCING_SEED_COUNT: u64 = 400;
 const PLAN_SAMPLING_INTERVAL: usize = 10;
 
 #[derive(Debug, Default)]
@@ -87,7 +89,8 @@ pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<D
                 continue;
             }
         };
-        let actual = run_step(&mut cluster, step);
+        let actual =
+            force_operator(&mut cluster, step).and_then(|step| run_step(&mut cluster, &step));
         if step.query.is_some()
             && step_index.is_multiple_of(PLAN_SAMPLING_INTERVAL)
             && let Ok(explanation) =
@@ -115,12 +118,41 @@ pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<D
     (tally, differences)
 }
 
+/// Returns `step` with settings under which its plan has its forced operator, if it has one.
+fn force_operator(cluster: &mut Cluster, step: &Step) -> Result<Step> {
+    let Some(query @ QuerySource { forced_operator: Some(operator), .. }) = &step.query else {
+        return Ok(step.clone());
+    };
+    for seed in query.seed..query.seed + MAX_FORCING_SEED_COUNT {
+        let mut query = query.clone();
+        query.settings += &format!("; SET cutwise.perturbation_seed = {seed}");
+        cluster.run_statement(step.node, &query.settings)?;
+        let plan = cluster.run_statement(step.node, &format!("EXPLAIN {}", step.sql))?;
+        if plan
+            .rows
+            .iter()
+            .flatten()
+            .flatten()
+            .any(|line| operator.split('*').all(|part| line.contains(part)))
+        {
+            return Ok(Step { query: Some(query), ..step.clone() });
+        }
+    }
+    Err(Error::internal(format!("no plan of {} has \"{operator}\"", step.sql)))
+}
+
 /// Returns the oracle's answer to a query with grouping sets, with its `ORDER BY` in an outer query.
 /// PostgreSQL omits a sort key that a join equates with an earlier one, although a set can make it NULL.
 fn sort_separately(oracle: &mut Postgres, step: &Step) -> Option<Answer> {
     let has_sets = ["GROUPING SETS", "ROLLUP", "CUBE"].iter().any(|word| step.sql.contains(word));
-    let (query, order) =
-        step.sql.rsplit_once(" ORDER BY ").filter(|_| has_sets && step.query.is_some())?;
+    // The last `ORDER BY` of an unordered query is a subquery's, and moving it would change the query.
+    let is_ordered = step.query.as_ref().is_some_and(|query| query.is_ordered);
+    let is_outermost = |(_, order): &(&str, &str)| !order.contains(')');
+    let (query, order) = step
+        .sql
+        .rsplit_once(" ORDER BY ")
+        .filter(is_outermost)
+        .filter(|_| has_sets && is_ordered)?;
     let sql = format!("SELECT * FROM ({query} OFFSET 0) AS unordered ORDER BY {order}");
     run_step(oracle, &Step { sql, ..step.clone() }).ok()
 }

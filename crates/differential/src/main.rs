@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use clap::{Args, Parser, Subcommand};
 use cutwise_differential::{
@@ -60,6 +60,7 @@ struct RunOptions {
 struct Run {
     options: RunOptions,
     next_seed: AtomicU64,
+    has_forced_exchanges: AtomicBool,
     /// The error of each shrunk difference, or `None` for a wrong answer.
     file_states: Mutex<Vec<Option<SqlState>>>,
     tally: Mutex<Tally>,
@@ -93,6 +94,7 @@ fn compare_scenarios(dsn: &str, options: RunOptions) -> anyhow::Result<()> {
     let run = Run {
         options,
         next_seed: first_seed.into(),
+        has_forced_exchanges: false.into(),
         file_states: Mutex::default(),
         tally: Mutex::default(),
     };
@@ -115,8 +117,12 @@ fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
     let mut oracle = Postgres::connect(dsn)?;
     let lock_tally = || run.tally.lock().expect("no worker panicked");
     while lock_tally().query_count < run.options.queries {
-        let seed = run.next_seed.fetch_add(1, Ordering::Relaxed);
-        let mut scenario = Scenario::generate(seed);
+        let forces_exchanges = !run.has_forced_exchanges.swap(true, Ordering::Relaxed);
+        let seed = run.next_seed.fetch_add((!forces_exchanges).into(), Ordering::Relaxed);
+        let mut scenario = match forces_exchanges {
+            true => Scenario::force_exchanges(seed),
+            false => Scenario::generate(seed),
+        };
         scenario.shape.forces_spilling |= run.options.force_spilling;
         if run.options.force_replanning {
             for query in scenario.steps.iter_mut().flat_map(|step| &mut step.query) {

@@ -2,6 +2,7 @@
 //! queries. Every generated query has exactly one correct answer.
 
 mod choices;
+mod exchanges;
 mod expression;
 mod from;
 mod idioms;
@@ -46,7 +47,9 @@ pub struct QuerySource {
     pub is_ordered: bool,
     /// The `SET` statements that precede the query.
     pub settings: String,
-    seed: u64,
+    /// If set, the step tries further perturbation seeds until a line of its plan has each `*`-separated part.
+    pub forced_operator: Option<&'static str>,
+    pub seed: u64,
     simplified_parts: BTreeSet<u64>,
     parts: Vec<u64>,
 }
