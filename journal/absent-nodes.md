@@ -85,3 +85,30 @@ Restarted catalog voters needed no change: with four or more, each recovers from
 
 What remains refused without an operator: a second absent node among a fragment's copies and witnesses. Skipping an absent witness would be easy, but it may be the only one that knows what a candidate had
 acknowledged, and then a snapshot of any age would pass. A sealed home that returns while a candidate is off still waits 25 s before it writes, although the other candidate could tell it how long ago the catalog dropped that one.
+
+## Queries of the current copies during the restarts
+
+In the [blackout at full size](full-size-storm.md#restoration-scenario-6), 25 of 80 such queries timed out, and 35 omitted a home that the schedule counted as readable. We replayed that schedule on 640 simulated nodes.
+
+**The timeouts were bugs.** A query that found a home unavailable was bound again with the new link state. That assumed a copy for each node that had restarted meanwhile, at 3.5 a second, so no query ended until the restarts did.
+
+| Change | Slowest query during the restarts |
+| --- | --- |
+| None, on real machines | Over 30 s |
+| A later binding gains only homes that are readable themselves | 16.8 s |
+| It gains none, because a restarting node and its dead neighbours seem readable for a moment. After one failed pin, all unhealthy homes are probed at once, instead of one for each attempt | 3.6 s |
+
+The probes first gained nothing, because the host of an unprobed home was recorded as having passed one.
+
+**The omissions were mostly an error of the schedule.** It counted a restarted home as readable and writable after 5 s, even with both candidates off, which the guarantees forbid. It also let a cut-off node read a replica
+without a read lease. The corrected rule accounts for 495 of the run's 582 failed writes too. It still counts two kinds of omission in the replay as misses:
+
+- Three voters were in the area and a fourth was cut off, so for 50 s no seal or handover could commit. That affected up to four homes at a time.
+- A proof takes effect up to 3 s after the rule's instant.
+
+## Two seeds
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 990005872 | A leaf was declared lost with both its witnesses, and its restarted replica needed a witness to count. That rule predates the stamps | If all witnesses are declared lost, an original log that is not unwitnessed suffices. A witness that is unreachable or empty still makes the command need `--force` |
+| 990010063 | One of three voters had retired, and another lost its disk. The empty node compared the one voter that it found with the three of its own files, and never adopted the cluster id | It needs half of the current voters, and any nodes with the id make up the difference to its files |

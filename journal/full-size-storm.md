@@ -276,4 +276,4 @@ The driver submitted 493 statements late, by up to 5.35 s, because it was busy o
 Wrong answers: 0. Other misses: 1436.
 
 No command was needed, and from the first minute after the restarts no answerable write failed. The per-key queries time out because they arrive faster than the largest node's core can finish them: 21 a minute, of about 3 s each.
-During the blackout, 35 queries by `has_current_copy` left out a home that the schedule counts as readable, and 25 timed out. That is not explained.
+During the blackout, 35 queries by `has_current_copy` left out a home that the schedule counts as readable, and 25 timed out. [A replay](absent-nodes.md#queries-of-the-current-copies-during-the-restarts) explains both.
