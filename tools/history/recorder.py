@@ -1,5 +1,6 @@
 """Runs the peak load of writes and queries, and records every request and reply."""
 
+import itertools
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -22,6 +23,10 @@ from workload import (
 )
 
 QUERIES_PER_SECOND = 5
+BURST_INTERVAL_SECONDS = 4
+BURST_QUERY_COUNT = 10
+BURST_SECONDS = 0.08
+BURST_LEAD_SECONDS = 0.5
 MUTATION_PROBABILITY = 0.4
 MEAN_ROUTED_WRITE_DELAY_SECONDS = 0.4
 
@@ -216,8 +221,30 @@ class Recorder:
                 task.result()
 
     def plan_tasks(self, seed: int, duration: int) -> list[Callable[[], None]]:
-        """Returns the tasks that run beside the writes and queries."""
-        return []
+        """Returns the tasks that run beside the writes and queries: bursts of queries at one node, which share runs and pins."""
+        random = Random(f"{seed}/bursts")
+        return [
+            partial(
+                self.run_burst,
+                self.generate_burst(random, start_seconds),
+            )
+            for start_seconds in range(1, duration - 1, BURST_INTERVAL_SECONDS)
+        ]
+
+    def generate_burst(
+        self, random: Random, start_seconds: float
+    ) -> list[tuple[Query, float]]:
+        node = random.choice(self.nodes)
+        candidates = (self.generate_random_query(random) for _ in itertools.count())
+        queries = (query for query in candidates if query.node == node)
+        return [
+            (query, start_seconds + random.uniform(0, BURST_SECONDS))
+            for query in itertools.islice(queries, BURST_QUERY_COUNT)
+        ]
+
+    def run_burst(self, burst: list[tuple[Query, float]]) -> None:
+        self.wait_until(min(scheduled for _, scheduled in burst) - BURST_LEAD_SECONDS)
+        run_concurrently([partial(self.record_query, *entry) for entry in burst])
 
     def record_audit(self, random: Random) -> None:
         self.retry_statement(

@@ -21,7 +21,7 @@ use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::loss_warnings::{list_scanned_homes, track_incomplete_homes};
 use crate::settings::{
     APPLICATION_NAME, CONTENT_CACHE, FORCE_REPLANNING, FORCE_RESUMPTION, FORCE_STREAMING,
-    MAX_QUERY_TIME, PLAN_CACHE, QUERY_SHARING, SKIP_UNREAD_WRITES, UNAVAILABLE_TIMEOUT,
+    JOB_GROUPS, MAX_QUERY_TIME, PLAN_CACHE, QUERY_SHARING, SKIP_UNREAD_WRITES, UNAVAILABLE_TIMEOUT,
 };
 use crate::{ResultSet, Session, StatementResult, TransactionStatus};
 
@@ -333,6 +333,7 @@ impl Session {
                 _ => CacheMode::On,
             },
             caches_plans: settings.has_value(PLAN_CACHE, "on"),
+            groups_jobs: settings.has_value(JOB_GROUPS, "on"),
             forces_replanning: settings.has_value(FORCE_REPLANNING, "on"),
             forces_resumption: settings.has_value(FORCE_RESUMPTION, "on"),
             forces_streaming: settings.has_value(FORCE_STREAMING, "on"),

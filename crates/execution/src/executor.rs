@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use crate::exchange::SizeLog;
 use crate::export::ExportStores;
 use crate::program::{QueryProgram, SizingProgram};
-use crate::stage::Backlog;
+use crate::stage::{Backlog, RunningScans};
 
 /// Runs this node's ranks of all jobs.
 pub struct RankExecutor {
@@ -21,6 +21,7 @@ pub struct RankExecutor {
     pub size_log: SizeLog,
     pub export_stores: ExportStores,
     pub(crate) backlog: Backlog,
+    pub(crate) running_scans: RunningScans,
 }
 
 impl RankExecutor {
@@ -31,6 +32,7 @@ impl RankExecutor {
             size_log: SizeLog::default(),
             export_stores: ExportStores::default(),
             backlog: Backlog::default(),
+            running_scans: RunningScans::default(),
         });
         node.start_services(Arc::<Self>::downgrade(&executor));
         executor

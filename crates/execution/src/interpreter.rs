@@ -285,6 +285,8 @@ impl<'a> Interpreter<'a> {
         let mode =
             if self.rank.is_snapshot_committed { self.program.cache_mode } else { CacheMode::Off };
         let is_short = pipeline.is_short();
+        let _scan_guard =
+            self.executor.running_scans.wait_for_duplicate(self.rank, &pipeline, mode).await;
         let backlog_entry = if is_short { None } else { self.admit_pipeline(&pipeline)? };
         let create_listener = backlog_entry.as_ref().map(BacklogEntry::prepare_listener);
         let task = PipelineTask { id, pipeline: pipeline.clone(), overflow, cache_mode: mode };

@@ -25,6 +25,7 @@ const REFRESH_COUNT: usize = 3;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The statements of screens that refresh together arrive within this time.
 const REFRESH_SPREAD: Duration = Duration::from_millis(100);
+const PLANNING_COUNT: usize = 10;
 /// 6,000 a minute.
 const DISTINCT_QUERY_COUNT: usize = 500;
 
@@ -56,6 +57,7 @@ async fn run_scenarios(cluster: &TestCluster, queries: &[Query], settings: &[&st
     let centres = names.filter_map(|(name, _)| cluster.genesis.topology.find_node(name));
     let centres = centres.take(CENTRE_COUNT).collect_vec();
     sleep(WRITE_LEAD_TIME).await;
+    measure_planning(cluster, &panels, centres[0]).await?;
     println!(
         "| Settings | Scenario | Refused | p50 | p99 | All links, MB | Busiest link, kB | Frames | Wall time |"
     );
@@ -83,6 +85,30 @@ async fn run_scenarios(cluster: &TestCluster, queries: &[Query], settings: &[&st
         });
         run_arrivals(cluster, settings, "Distinct queries", arrivals.collect()).await?;
     }
+    Ok(())
+}
+
+/// Prints the CPU time of binding and planning a panel without the plan cache.
+async fn measure_planning(cluster: &TestCluster, panels: &[&Query], node: NodeId) -> Result<()> {
+    let mut times = Vec::new();
+    for query in panels {
+        let (text, mut least_time) =
+            (format!("SET cutwise.sizing_pass = off; EXPLAIN {}", query.sql), Duration::MAX);
+        for _ in 0..PLANNING_COUNT {
+            let start_time = std::time::Instant::now();
+            cluster.run_sql(node, &text).await?;
+            least_time = least_time.min(start_time.elapsed());
+        }
+        times.push((least_time, query.shape.as_deref().unwrap_or_default()));
+    }
+    times.sort();
+    let (total_time, median) =
+        (times.iter().map(|pair| pair.0).sum::<Duration>(), times[times.len() / 2].0);
+    let slowest = times.iter().rev().take(5).map(|(time, shape)| format!("{shape} {time:.1?}"));
+    println!(
+        "Planning: {total_time:.0?} in all, {median:.1?} in the median; {}\n",
+        slowest.format(", ")
+    );
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_SIDE_COUNT: usize = u32::BITS as usize;
 
 /// The position of a key source in its index, below [`MAX_SIDE_COUNT`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Side(pub usize);
 
 /// A set of sides, such as those on which a rank holds a key.

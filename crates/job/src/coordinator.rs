@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::group::{GroupOptions, join_group};
 use crate::leases::Leases;
 use crate::liveness::wait_for_lost_host;
 use crate::mesh_view::ReplicaHosts;
@@ -71,6 +72,8 @@ pub struct Job<'a> {
     pub timeout: Duration,
     /// Whether to wait, after the answer, until every rank has finished.
     pub waits_for_completion: bool,
+    /// `None` if the job shares its pins with no other.
+    pub group: Option<GroupOptions>,
 }
 
 #[derive(Default)]
@@ -85,11 +88,25 @@ pub struct JobOutput {
 }
 
 /// Aborts the job on every rank when it is dropped, unless the job has succeeded.
-struct AbortGuard<'a> {
+pub(crate) struct AbortGuard<'a> {
     node: &'a JobNode,
     id: JobId,
     /// `None` once the job has succeeded.
     end: Option<RankEnd>,
+}
+
+impl<'a> AbortGuard<'a> {
+    pub fn new(node: &'a JobNode, id: JobId) -> Self {
+        Self { node, id, end: Some(RankEnd::abort(true)) }
+    }
+
+    pub fn record_result<T>(&mut self, result: &JobResult<T>) {
+        match result {
+            Ok(_) => self.end = None,
+            Err(Failure::Fault(Fault::Disconnected)) => self.end = Some(RankEnd::interrupt(true)),
+            Err(_) => {}
+        }
+    }
 }
 
 impl Drop for AbortGuard<'_> {
@@ -116,13 +133,9 @@ pub(crate) async fn run_job(
     job: Job<'_>,
     attempt: JobAttempt,
 ) -> JobResult<JobOutput> {
-    let mut guard = AbortGuard { node, id: attempt.id, end: Some(RankEnd::abort(true)) };
+    let mut guard = AbortGuard::new(node, attempt.id);
     let result = coordinate_job(node, job, attempt).await;
-    match &result {
-        Ok(_) => guard.end = None,
-        Err(Failure::Fault(Fault::Disconnected)) => guard.end = Some(RankEnd::interrupt(true)),
-        Err(_) => {}
-    }
+    guard.record_result(&result);
     result
 }
 
@@ -175,7 +188,7 @@ async fn coordinate_job(
     };
     let payload = node.programs.compress_program(&job.program, job.shape, &ranks).await?;
     let (program_sender, program) = oneshot::channel();
-    let mut unsent_program = Some((program_sender, payload));
+    let mut unsent_program = Some((program_sender, payload.clone()));
     let (events, mut root_events) = mpsc::unbounded_channel();
     let mut reported_failure = node.registry.coordinate_job(id);
     let hosts = ranks.iter().map(|rank| header.get_host(rank)).collect();
@@ -185,9 +198,21 @@ async fn coordinate_job(
     };
     let mut lost_host = std::pin::pin!(wait_for_lost_host(node, &hosts, choose_link_state));
 
-    let mut leases = Leases::start(header.pin_schedule.as_ref());
-    let root = RootInput { program, overlay: job.overlay.clone(), events };
-    start_rank(node, id, node.id, header.clone(), 0, Origin::Root(root));
+    let root = RootInput { program, overlay: job.overlay.clone(), events, members: Vec::new() };
+    let may_join = matches!(pin_source, PinSource::NewRetained)
+        && matches!(snapshot_access, SnapshotAccess::Current)
+        && job.is_fenced
+        && !(pins_first || job.summarizes_rows || job.overlay.is_some());
+    let root = match job.group.as_ref().filter(|_| may_join) {
+        Some(options) => join_group(node, id, &header, &ranks, options, payload, root).await?,
+        None => Some(root),
+    };
+    // The carrier checks the leases of a group.
+    let mut leases = Leases::start(header.pin_schedule.as_ref().filter(|_| root.is_some()));
+    if root.is_some() {
+        job.group.iter().for_each(|options| _ = options.start_time.get_or_init(Instant::now));
+        start_rank(node, id, node.id, header.clone(), 0, Origin { root, ..Origin::default() });
+    }
 
     let mut output = JobOutput::default();
     let (mut is_pinned, mut is_answered, mut is_finished) =
@@ -308,6 +333,7 @@ impl Job<'_> {
             caches_messages: self.caches_messages,
             summarizes_rows: self.summarizes_rows,
             cost: self.cost,
+            members: None,
         })
     }
 

@@ -65,7 +65,8 @@ fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: 
             node.registry.end_rank(job, destination, RankEnd::abort(false));
         }
         Body::Start { header, logical_time, .. } => {
-            start_rank(node, job, destination, header, logical_time, Origin::ParentHost(source))
+            let origin = Origin { parent_host: Some(source), ..Origin::default() };
+            start_rank(node, job, destination, header, logical_time, origin);
         }
         Body::Data(message) => deliver_message(message),
         Body::CacheableData(message) => {

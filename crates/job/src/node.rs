@@ -16,6 +16,7 @@ use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
 use crate::dispatch::dispatch_messages;
+use crate::group::Groups;
 use crate::liveness::end_orphaned_ranks;
 use crate::message_cache::MessageCache;
 use crate::pin_schedule::PinTime;
@@ -24,7 +25,7 @@ use crate::registry::Registry;
 use crate::requests::handle_request;
 use crate::retained::RetainedRanks;
 use crate::retry_queue::RetryQueue;
-use crate::{JobIdGenerator, JobResult, LoadRecorder, MeshViewCache, Program, Rank};
+use crate::{JobIdGenerator, JobResult, LoadRecorder, MeshViewCache, Program, Rank, TreeCache};
 
 pub struct JobNodeConfig {
     pub mesh: Mesh,
@@ -58,8 +59,10 @@ pub struct JobNode {
     pub job_ids: JobIdGenerator,
     pub traces: Arc<TraceStore>,
     pub mesh_views: MeshViewCache,
+    pub trees: TreeCache,
     pub shutdown: CancellationToken,
     pub(crate) load: Arc<dyn LoadRecorder>,
+    pub(crate) groups: Groups,
     pub(crate) messages: MessageCache,
     pub(crate) registry: Registry,
     pub(crate) retained_ranks: RetainedRanks,
@@ -90,9 +93,11 @@ impl JobNode {
             replicated: config.replicated,
             resources: config.resources,
             load,
+            groups: Groups::default(),
             messages: MessageCache(cache.clone()),
             job_ids: JobIdGenerator::new(id, mix_bits(config.seed)),
             mesh_views: MeshViewCache::default(),
+            trees: TreeCache::default(),
             registry: Registry::default(),
             retained_ranks: RetainedRanks::default(),
             pin_time: PinTime::default(),

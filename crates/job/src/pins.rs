@@ -16,7 +16,7 @@ use crate::rank::RootEvent;
 use crate::{Failure, JobId, JobNode, JobResult, Rank, RowSummaries};
 
 /// The pins of a subtree.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PinReport {
     pub pin_count: usize,
     pub catalog_version: u64,

@@ -26,19 +26,28 @@ const MAX_INLINE_PROGRAM_BYTES: usize = 32 << 10;
 const COMPRESSION_LEVEL: i32 = 9;
 /// A program could overtake a younger dictionary on its way to the other ranks.
 const MIN_DICTIONARY_AGE: Duration = Duration::from_secs(2);
+/// A program that compresses to more bytes replaces its dictionary, because it probably has another plan
+/// or other trees, which the next programs share. That happens at most once in the interval.
+const MAX_DELTA_BYTES: usize = 80;
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 
 const DICTIONARY_RETENTION: Duration = Duration::from_secs(3600);
+/// A renewed dictionary may soon be replaced in turn.
+const RENEWAL_RETENTION: Duration = Duration::from_secs(120);
 
-/// A program that came without a dictionary, and can be the dictionary of its shape.
+/// A program that came without a good dictionary, and can be the dictionary of its shape.
 pub(crate) struct NewDictionary {
     shape: u32,
     digest: Digest,
+    is_renewal: bool,
 }
 
 struct SharedDictionary {
     digest: Digest,
     receivers: NodeSet,
     receive_time: Instant,
+    /// Whether this node has coordinated the job that brought it, and so knows that all ranks have it.
+    is_confirmed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +55,7 @@ struct CompressedProgram {
     kind: ProgramKind,
     shape: u32,
     dictionary: Option<Digest>,
+    is_new_dictionary: bool,
     byte_count: usize,
     bytes: Bytes,
 }
@@ -84,9 +94,16 @@ impl ProgramCache {
         }
         let is_shared = |shared: &&SharedDictionary| {
             ranks.is_subset(&shared.receivers)
-                && shared.receive_time.elapsed() >= MIN_DICTIONARY_AGE
+                && (shared.is_confirmed || shared.receive_time.elapsed() >= MIN_DICTIONARY_AGE)
         };
-        let digest = self.shapes.lock().get(&shape).filter(is_shared).map(|shared| shared.digest);
+        let describe_shared = |shared: &SharedDictionary| {
+            (
+                shared.digest,
+                !shared.is_confirmed || shared.receive_time.elapsed() >= MIN_RENEWAL_INTERVAL,
+            )
+        };
+        let (digest, may_renew) =
+            self.shapes.lock().get(&shape).filter(is_shared).map(describe_shared).unzip();
         let dictionary = digest.and_then(|digest| self.find_dictionary(digest));
         run_compute_unless(program.len() <= MAX_INLINE_PROGRAM_BYTES, move || {
             let bytes = Compressor::with_dictionary(
@@ -98,6 +115,9 @@ impl ProgramCache {
             Ok(encode_message(&CompressedProgram {
                 kind,
                 shape,
+                is_new_dictionary: program.len() <= MAX_DICTIONARY_BYTES
+                    && (dictionary.is_none()
+                        || may_renew == Some(true) && bytes.len() > MAX_DELTA_BYTES),
                 dictionary: dictionary.and(digest),
                 byte_count: program.len(),
                 bytes: bytes.into(),
@@ -110,9 +130,9 @@ impl ProgramCache {
         self.dictionaries.find_value(digest).map(Arc::unwrap_or_clone)
     }
 
-    fn store_dictionary(&self, digest: Digest, dictionary: &Bytes) {
+    fn store_dictionary(&self, digest: Digest, dictionary: &Bytes, retention: Duration) {
         let value = Arc::new(dictionary.clone());
-        self.dictionaries.insert_value(digest, value, dictionary.len(), DICTIONARY_RETENTION);
+        self.dictionaries.insert_value(digest, value, dictionary.len(), retention);
     }
 
     /// Calls `fetch_dictionary` if this node lacks the program's dictionary, as after a restart.
@@ -127,7 +147,7 @@ impl ProgramCache {
             Some((_, Some(dictionary))) => dictionary,
             Some((digest, None)) => {
                 let dictionary = fetch_dictionary(digest).await.ok_or(Stale::Dictionary)?;
-                self.store_dictionary(digest, &dictionary);
+                self.store_dictionary(digest, &dictionary, DICTIONARY_RETENTION);
                 dictionary
             }
         };
@@ -152,23 +172,44 @@ impl ProgramCache {
         };
         let bytes = run_compute_unless(is_short, decompress_bytes).await?;
         let program = Program { kind: compressed.kind, bytes: bytes.clone() };
-        if compressed.dictionary.is_some() || bytes.len() > MAX_DICTIONARY_BYTES {
+        if !compressed.is_new_dictionary {
             return Ok((program, None));
         }
         let digest = compute_digest(&bytes);
-        self.store_dictionary(digest, &bytes);
-        Ok((program, Some(NewDictionary { shape: compressed.shape, digest })))
+        let is_renewal = compressed.dictionary.is_some();
+        self.store_dictionary(
+            digest,
+            &bytes,
+            if is_renewal { RENEWAL_RETENTION } else { DICTIONARY_RETENTION },
+        );
+        Ok((program, Some(NewDictionary { shape: compressed.shape, digest, is_renewal })))
     }
 
-    /// Call this when the job that brought `dictionary` has succeeded on this rank.
-    pub(crate) fn record_receivers(&self, dictionary: NewDictionary, receivers: NodeSet) {
-        let NewDictionary { shape, digest } = dictionary;
+    /// Call this when the job that brought `dictionary` has succeeded on this rank's subtree.
+    pub(crate) fn record_receivers(
+        &self,
+        dictionary: NewDictionary,
+        receivers: NodeSet,
+        is_root: bool,
+    ) {
+        let NewDictionary { shape, digest, is_renewal } = dictionary;
         let mut shapes = self.shapes.lock();
-        let is_covered = shapes.get(&shape).is_some_and(|shared| {
-            receivers.is_subset(&shared.receivers) && self.find_dictionary(shared.digest).is_some()
+        let (is_covered, is_superset) = shapes.get(&shape).map_or((false, true), |shared| {
+            let is_stored = self.find_dictionary(shared.digest).is_some();
+            (
+                is_stored && receivers.is_subset(&shared.receivers),
+                shared.receivers.is_subset(&receivers),
+            )
         });
-        if !is_covered {
-            shapes.put(shape, SharedDictionary { digest, receivers, receive_time: Instant::now() });
+        // The trees of another coordinator's program compress this node's less than its own.
+        let is_better =
+            if is_root { !is_covered || is_superset } else { !is_covered && !is_renewal };
+        if is_better {
+            let receive_time = Instant::now();
+            shapes.put(
+                shape,
+                SharedDictionary { digest, receivers, receive_time, is_confirmed: is_root },
+            );
         }
     }
 

@@ -15,16 +15,17 @@ use cutwise_operators::{LocalContext, Relation};
 use cutwise_runtime::trace::{
     MessageKey, record_answer, record_pin, record_receive, record_send, update_log,
 };
-use cutwise_runtime::{Digest, Stopwatch, catch_panic, run_compute};
+use cutwise_runtime::{Digest, Share, Stopwatch, catch_panic, decode_message, run_compute};
 use cutwise_topology::Tree;
 use cutwise_trace::RankRecord;
 use cutwise_types::{NodeId, NodeSet, SqlState};
-use futures::TryFutureExt;
+use futures::FutureExt;
 use futures::future::maybe_done;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 
 use crate::dispatch::report_failure;
+use crate::group::{GroupSnapshot, Members, Membership, SharedWork, start_members};
 use crate::liveness::wait_for_lost_host;
 use crate::outbox::{MeshOutbox, PIN_CHANNEL};
 use crate::pins::{CountedFence, PinConfirmation, PinReport, PinRound};
@@ -34,7 +35,7 @@ use crate::requests::JobRequest;
 use crate::retained::{RetainedPin, RetainedRank};
 use crate::wire::Header;
 use crate::{
-    CostClass, Failure, Fault, JobId, JobNode, JobResult, RankLoad, SnapshotOverlay, Stale,
+    CostClass, Failure, Fault, JobId, JobNode, JobResult, Program, RankLoad, SnapshotOverlay, Stale,
 };
 
 const PROGRAM_CHANNEL: usize = 1;
@@ -47,6 +48,8 @@ pub struct Rank {
     pub control_tree: Tree,
     /// The ranks that pin their fragments. The other members of the tree only relay.
     pub homes: NodeSet,
+    /// The account that the job is charged to.
+    pub share: Share,
     /// Has the pinned tables.
     pub local: LocalContext,
     /// False on a relay, and if the snapshot includes uncommitted writes. Then nothing that is
@@ -57,6 +60,8 @@ pub struct Rank {
     /// Whether an earlier job has run the same program on the same snapshot.
     pub is_resumption: bool,
     retained: Option<Arc<RetainedRank>>,
+    /// Only in a member of a group.
+    shared_work: Option<SharedWork>,
     /// This and `events` are set only on the coordinator.
     pub(crate) overlay: Option<SnapshotOverlay>,
     events: Option<mpsc::UnboundedSender<RootEvent>>,
@@ -67,13 +72,17 @@ pub(crate) struct RootInput {
     pub program: oneshot::Receiver<Bytes>,
     pub overlay: Option<SnapshotOverlay>,
     pub events: mpsc::UnboundedSender<RootEvent>,
+    /// One for each of the header's members.
+    pub members: Vec<RootInput>,
 }
 
 /// What started a rank.
-pub(crate) enum Origin {
-    Root(RootInput),
-    /// The header came from the parent, which runs on this node.
-    ParentHost(NodeId),
+#[derive(Default)]
+pub(crate) struct Origin {
+    pub root: Option<RootInput>,
+    /// The node that runs the parent, and has sent the header.
+    pub parent_host: Option<NodeId>,
+    pub membership: Option<Membership>,
 }
 
 pub(crate) enum RootEvent {
@@ -162,6 +171,17 @@ impl Rank {
         self.retained.as_ref()?.find_result(name)
     }
 
+    /// Returns the work that entry `index` of [`crate::GroupOptions::shared_work`] names, or `None` outside
+    /// a group. The first member to ask for it calls `start_work`, with a rank and a channel that outlast
+    /// that member, and with the merged argument of all members.
+    pub fn share_work<T: Any + Clone + Send>(
+        &self,
+        index: usize,
+        start_work: impl FnOnce(Arc<Self>, Communicator, &[u8]) -> T,
+    ) -> Option<T> {
+        self.shared_work.as_ref()?.open_work(index, start_work)
+    }
+
     /// Returns a payload that this node has lately sent or received in any job.
     pub fn find_cached_payload(&self, digest: &Digest) -> Option<Bytes> {
         self.node.messages.find_payload(digest)
@@ -190,6 +210,8 @@ struct RankTask {
     job: JobId,
     rank: NodeId,
     header: Header,
+    parent_host: Option<NodeId>,
+    membership: Option<Membership>,
     /// The outbox and the children, once the header has been forwarded to them.
     started_children: Mutex<Option<(Arc<MeshOutbox>, Vec<NodeId>)>>,
     confirmation: PinConfirmation,
@@ -199,20 +221,17 @@ struct RankTask {
     load: Box<dyn RankLoad>,
 }
 
+/// Returns false if the rank has started or ended before.
 pub(crate) fn start_rank(
     node: &Arc<JobNode>,
     job: JobId,
     rank: NodeId,
     header: Header,
     logical_time: u32,
-    origin: Origin,
-) {
-    let (root, parent_host) = match origin {
-        Origin::Root(root) => (Some(root), None),
-        Origin::ParentHost(host) => (None, Some(host)),
-    };
+    Origin { root, parent_host, membership }: Origin,
+) -> bool {
     let timeout = Duration::from_secs(header.timeout_seconds.into());
-    let Some((mailbox, abort)) = node.registry.start_rank(job, rank, timeout) else { return };
+    let Some((mailbox, abort)) = node.registry.start_rank(job, rank, timeout) else { return false };
     let is_own_rank = rank == node.id;
     if is_own_rank {
         node.retries.record_start(job);
@@ -229,11 +248,17 @@ pub(crate) fn start_rank(
         retained: (header.get_generation(job))
             .map(|generation| node.retained_ranks.open_rank(generation.snapshot, rank)),
         header,
+        parent_host,
+        membership,
         started_children: Mutex::default(),
         confirmation: PinConfirmation::default(),
         record: node.traces.open_record(job.to_flow(), rank),
         load: node.load.clone().record_rank(job, cost, is_fenced),
     };
+    if let Some(Membership { catalog, control_tree, .. }) = &task.membership {
+        // The carrier starts the children, even if this rank is aborted before it runs.
+        task.open_outbox(task.header.clone(), catalog, control_tree);
+    }
     let link_state_version = node.mesh.get_link_state().get_version();
     node.spawn_task(async move {
         let mut run = Box::pin(async {
@@ -275,6 +300,7 @@ pub(crate) fn start_rank(
             task.abort_subtree(end);
         }
     });
+    true
 }
 
 impl RankTask {
@@ -285,21 +311,32 @@ impl RankTask {
         root: Option<RootInput>,
     ) -> JobResult<()> {
         let (node, header) = (&self.node, &self.header);
-        let catalog = node.catalog.wait_for_version(header.catalog_version).await;
-        let catalog = catalog.map_err(|_| Failure::DISCONNECTED)?;
-        if catalog.topology_version != header.topology_version {
-            return Err(Stale::Catalog(catalog.version).into());
+        let (program, overlay, events, member_roots) = match root {
+            Some(root) => (Some(root.program), root.overlay, Some(root.events), root.members),
+            None => Default::default(),
+        };
+        let (catalog, control_tree) = self.decode_tree().await?;
+        let mut members = None;
+        if self.membership.is_none() {
+            let mut header = header.clone();
+            if header.members.is_some() {
+                let (position, tree) = ((self.rank, logical_time), (&catalog, &control_tree));
+                members = Some(start_members(
+                    node,
+                    &mut header,
+                    position,
+                    tree,
+                    member_roots,
+                    self.parent_host,
+                ));
+            }
+            self.open_outbox(header, &catalog, &control_tree);
         }
-        let control_tree = Tree::decode(&header.control_tree, &catalog.topology)?;
-        let outbox = self.forward_header(&catalog, &control_tree, logical_time);
+        let outbox = self.forward_header(&control_tree, logical_time);
         let _run_guard = self.begin_generation(&control_tree).await?;
         let communicator = Communicator::new(self.rank, outbox, mailbox);
         communicator.advance_clock(logical_time);
 
-        let (program, overlay, events) = match root {
-            Some(root) => (Some(root.program), root.overlay, Some(root.events)),
-            None => (None, None, None),
-        };
         let local = LocalContext::new(
             self.rank,
             catalog.topology.get_name(self.rank),
@@ -310,37 +347,60 @@ impl RankTask {
             catalog,
             control_tree,
             homes: header.homes.clone(),
+            share: self.job.get_priority().get_share(),
             local,
             is_snapshot_committed: false,
             is_snapshot_retained: header.snapshot_access.get_read_id().is_some(),
             is_resumption: header.is_resumption(),
             retained: self.retained.clone(),
             overlay: overlay.clone(),
+            shared_work: None,
             events,
         };
         let mut round = PinRound::new(communicator.open_channel(PIN_CHANNEL), &rank.control_tree);
         let (tree, program_channel) =
             (rank.control_tree.clone(), communicator.open_channel(PROGRAM_CHANNEL));
+        let payload = async {
+            if let Some(membership) = &self.membership
+                && let Some(payload) = membership.wait_for_program().await
+            {
+                return Ok(payload);
+            }
+            receive_program(&program_channel, &tree, program).await
+        };
+        if let Some(members) = members {
+            return self.run_carrier(rank, round, members, payload, &program_channel).boxed().await;
+        }
         // The program is forwarded while the rank waits to pin. It may follow only after the pins.
-        let mut payload = pin!(maybe_done(receive_program(&program_channel, &tree, program)));
-        let pinning = self.pin_fragments(&mut rank, &mut round, overlay);
-        let (report, fence) = tokio::select! {
+        let mut payload = pin!(maybe_done(payload));
+        let pinning = async {
+            let Some(membership) = &self.membership else {
+                let (report, fence, _) = self.pin_fragments(&mut rank, &mut round, overlay).await?;
+                return JobResult::Ok((round.get_logical_time(), Some((report, fence))));
+            };
+            Ok((self.adopt_pins(&mut rank, record_pin(membership.wait_for_pins()).await), None))
+        };
+        let (pin_time, own_pins) = tokio::select! {
             biased;
             pinned = pinning => pinned?,
             never = async { payload.as_mut().await; pending().await } => never,
         };
-        let pin_time = round.get_logical_time();
         // The completion does not wait for the release, so it leaves with the rank's last rows.
         let complete_program = async {
             payload.as_mut().await;
             let payload = payload.as_mut().take_output().expect("the future has completed")?;
             program_channel.advance_clock(pin_time);
-            if let Some(dictionary) = run_program(&rank, &program_channel, &payload).await? {
-                node.programs.record_receivers(dictionary, rank.control_tree.list_members());
-            }
+            let dictionary = run_program(&rank, &program_channel, &payload).await?;
             let channel = communicator.open_channel(COMPLETION_CHANNEL);
             channel.advance_clock(program_channel.get_logical_time());
             let costs = channel.receive_from_children::<CostClass>(&rank.control_tree).await?;
+            if let Some(dictionary) = dictionary {
+                node.programs.record_receivers(
+                    dictionary,
+                    tree.list_members(),
+                    self.rank == tree.root,
+                );
+            }
             let times = self.record.recorder.lock_log().times;
             let own_cost = CostClass::measure_rank(&rank, self.job, times);
             let cost = costs.into_iter().fold(own_cost, |cost, (_, other)| cost.max(other));
@@ -354,9 +414,82 @@ impl RankTask {
             }
             Ok(())
         };
-        let confirm_pins = self.confirmation.confirm_pins(&rank, round, report, fence);
-        let confirm_pins = confirm_pins.inspect_ok(|()| self.load.record_release());
+        let confirm_pins = async {
+            let Some((report, fence)) = own_pins else { return Ok(()) };
+            self.confirm_pins(&rank, round, report, fence).await
+        };
         tokio::try_join!(biased; confirm_pins, complete_program).map(drop)
+    }
+
+    async fn run_carrier(
+        &self,
+        mut rank: Rank,
+        mut round: PinRound,
+        members: Members,
+        payload: impl Future<Output = JobResult<Bytes>>,
+        channel: &Communicator,
+    ) -> JobResult<()> {
+        let share_programs = async {
+            let (bundle, dictionary) = decompress_program(&self.node, &payload.await?).await?;
+            members.share_bundle(decode_message(&bundle.bytes)?);
+            Ok(dictionary)
+        };
+        let share_pins = async {
+            let (report, fence, pin) = self.pin_fragments(&mut rank, &mut round, None).await?;
+            let (rank, channel) = (Arc::new(rank), channel.detach_clock());
+            channel.advance_clock(round.get_logical_time());
+            let run_members =
+                members.share_snapshot(GroupSnapshot::new(rank.clone(), pin, channel));
+            tokio::try_join!(biased; self.confirm_pins(&rank, round, report, fence), run_members.map(Ok))?;
+            JobResult::Ok(rank)
+        };
+        let (dictionary, rank) = tokio::try_join!(biased; share_programs, share_pins)?;
+        if let Some(dictionary) = dictionary {
+            self.node.programs.record_receivers(
+                dictionary,
+                rank.control_tree.list_members(),
+                rank.events.is_some(),
+            );
+        }
+        rank.emit_event(RootEvent::Finished);
+        Ok(())
+    }
+
+    async fn decode_tree(&self) -> JobResult<(Arc<CatalogSnapshot>, Tree)> {
+        if let Some(Membership { catalog, control_tree, .. }) = &self.membership {
+            return Ok((catalog.clone(), control_tree.clone()));
+        }
+        let catalog = self.node.catalog.wait_for_version(self.header.catalog_version).await;
+        let catalog = catalog.map_err(|_| Failure::DISCONNECTED)?;
+        if catalog.topology_version != self.header.topology_version {
+            return Err(Stale::Catalog(catalog.version).into());
+        }
+        let control_tree = self.node.trees.decode_tree(&self.header.control_tree, &catalog)?;
+        Ok((catalog, control_tree))
+    }
+
+    async fn confirm_pins(
+        &self,
+        rank: &Rank,
+        round: PinRound,
+        report: PinReport,
+        fence: Option<CountedFence>,
+    ) -> JobResult<()> {
+        self.confirmation.confirm_pins(rank, round, report, fence).await?;
+        self.load.record_release();
+        Ok(())
+    }
+
+    /// Gives `rank` its tables of the carrier's pin. Returns the logical time of that pin.
+    fn adopt_pins(&self, rank: &mut Rank, shared_work: SharedWork) -> u32 {
+        if let Some(mut pin) = shared_work.snapshot.pin.clone() {
+            pin.tables.retain(|table, _| self.header.tables.contains(table));
+            let row_count = pin.tables.values().map(|rows| rows.count_live_rows()).sum();
+            update_log(|log, _| log.pinned_row_count = row_count);
+            (rank.local.tables, rank.is_snapshot_committed) = (pin.tables.clone(), true);
+            self.retained.iter().for_each(|retained| retained.set_pin(pin.clone()));
+        }
+        rank.shared_work.insert(shared_work).snapshot.get_logical_time()
     }
 
     async fn begin_generation(&self, tree: &Tree) -> JobResult<Option<OwnedMutexGuard<()>>> {
@@ -370,31 +503,26 @@ impl RankTask {
         retained.begin_generation(node, *job, generation.number, children).await.map(Some)
     }
 
-    fn forward_header(
-        &self,
-        catalog: &CatalogSnapshot,
-        tree: &Tree,
-        logical_time: u32,
-    ) -> Arc<MeshOutbox> {
-        let outbox = MeshOutbox::new(
-            self.node.clone(),
-            self.job,
-            self.header.clone(),
-            catalog.topology.clone(),
-        );
-        let outbox = Arc::new(outbox);
+    fn open_outbox(&self, header: Header, catalog: &CatalogSnapshot, tree: &Tree) {
+        let outbox = MeshOutbox::new(self.node.clone(), self.job, header, catalog.topology.clone());
         let children = tree.list_children(self.rank);
         self.node.registry.set_peers(self.job, self.rank, tree, &self.header);
-        let parent = tree.get_parent(self.rank);
-        self.record.set_peers(parent, &children, &self.header.hosts);
-        if let Some(parent) = parent {
+        self.record.set_peers(tree.get_parent(self.rank), &children, &self.header.hosts);
+        *self.started_children.lock() = Some((Arc::new(outbox), children));
+    }
+
+    /// The header of a member is part of its carrier's.
+    fn forward_header(&self, tree: &Tree, logical_time: u32) -> Arc<MeshOutbox> {
+        let (outbox, children) = self.started_children.lock().clone().expect("the outbox is open");
+        if let Some(parent) = tree.get_parent(self.rank) {
             record_receive(parent, MessageKey::START, self.record.recorder.start_time, true);
         }
-        for &child in &children {
+        for child in children {
             record_send(child, MessageKey::START, self.header.control_tree.len());
-            outbox.send_start(child, logical_time);
+            if self.membership.is_none() {
+                outbox.send_start(child, logical_time);
+            }
         }
-        *self.started_children.lock() = Some((outbox.clone(), children));
         outbox
     }
 
@@ -403,7 +531,7 @@ impl RankTask {
         rank: &mut Rank,
         round: &mut PinRound,
         overlay: Option<SnapshotOverlay>,
-    ) -> JobResult<(PinReport, Option<CountedFence>)> {
+    ) -> JobResult<(PinReport, Option<CountedFence>, Option<RetainedPin>)> {
         let (node, header) = (&self.node, &self.header);
         let mut lease = None;
         if let Some(schedule) = &header.pin_schedule {
@@ -418,6 +546,7 @@ impl RankTask {
             return Ok((
                 PinReport { row_counts: vec![0; header.tables.len()], ..PinReport::default() },
                 None,
+                None,
             ));
         }
         // A loss may be recorded or resolved during the pin, and the coordinator may skip both changes.
@@ -428,7 +557,7 @@ impl RankTask {
         let incomplete_homes =
             Vec::from_iter((was_incomplete || is_incomplete()).then_some(self.rank));
         let (mut tables, mut row_summaries) = (BTreeMap::new(), BTreeMap::new());
-        for (table, mut snapshot) in pin.tables {
+        for (table, mut snapshot) in pin.tables.clone() {
             if header.summarizes_rows
                 && let Some(summary) = crate::RowSummary::from_snapshot(&snapshot)
             {
@@ -454,7 +583,7 @@ impl RankTask {
         update_log(|log, _| log.pinned_row_count = report.row_counts.iter().sum());
         rank.local.tables = tables;
         rank.is_snapshot_committed = overlay.is_none();
-        Ok((report, fence))
+        Ok((report, fence, Some(pin)))
     }
 
     async fn obtain_pin(
@@ -504,15 +633,21 @@ async fn receive_program(
     Ok(channel.broadcast_bytes(tree, payload).await?)
 }
 
+async fn decompress_program(
+    node: &JobNode,
+    payload: &Bytes,
+) -> JobResult<(Program, Option<NewDictionary>)> {
+    let fetch_dictionary =
+        |digest| node.mesh.fetch_from_neighbours(JobRequest::FetchDictionary(digest));
+    node.programs.decompress_program(payload, fetch_dictionary).await
+}
+
 async fn run_program(
     rank: &Rank,
     channel: &Communicator,
     payload: &Bytes,
 ) -> JobResult<Option<NewDictionary>> {
-    let fetch_dictionary =
-        |digest| rank.node.mesh.fetch_from_neighbours(JobRequest::FetchDictionary(digest));
-    let (program, dictionary) =
-        rank.node.programs.decompress_program(payload, fetch_dictionary).await?;
+    let (program, dictionary) = decompress_program(&rank.node, payload).await?;
     let runner = rank.node.runner.get().and_then(Weak::upgrade).ok_or(Failure::DISCONNECTED)?;
     runner.run_program(program, rank, channel).await?;
     Ok(dictionary)

@@ -148,6 +148,10 @@ impl Registry {
         Some((entry.mailbox.clone(), entry.abort.insert(CancellationToken::new()).clone()))
     }
 
+    pub fn count_ranks(&self) -> usize {
+        self.ranks.lock().active.len()
+    }
+
     /// Records the rank's parent and children in `tree`.
     pub fn set_peers(&self, job: JobId, rank: NodeId, tree: &Tree, header: &Header) {
         let create_peer =

@@ -150,6 +150,7 @@ impl JobNode {
             overlay: None,
             timeout: JOB_TIMEOUT,
             waits_for_completion: false,
+            group: None,
         };
         retrier.set_snapshot_access(SnapshotAccess::Create(id));
         let output = retrier.run_job(job).await.map_err(|failure| match failure {

@@ -10,6 +10,7 @@ use cutwise_transport::{Class, Mesh, ProcessId, Service};
 use cutwise_types::{NodeId, NodeSet, Result, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::group::Member;
 use crate::mesh_view::{ReplicaHosts, find_host};
 use crate::pin_schedule::PinSchedule;
 use crate::retained::{Announcement, Generation};
@@ -92,6 +93,8 @@ pub(crate) struct Header {
     /// Whether each rank reports a summary of its pinned rows.
     pub summarizes_rows: bool,
     pub cost: CostClass,
+    /// `None` unless the job is the carrier of a group.
+    pub members: Option<Vec<Member>>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -3,7 +3,6 @@
 use std::future::pending;
 use std::sync::Arc;
 
-use cutwise_algebra::Plan;
 use cutwise_collective::Communicator;
 use cutwise_holders::{
     HolderMap, PendingLimit, RankKeys, RegistryLocation, Side, Synchronization, WidespreadKeys,
@@ -12,11 +11,12 @@ use cutwise_holders::{
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_topology::Tree;
 use cutwise_types::{Result, mix_bits};
+use futures::future::Shared;
 use tokio::sync::oneshot;
 
 use crate::epoch::Epoch;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
-use crate::time_windows::TimeWindows;
+use crate::time_windows::{IndexWindows, TimeWindows};
 use crate::{GuessMethod, Metadata, MetadataId, NamedIndex, suggest_refresh};
 
 const TREE_CHANNEL: usize = 0;
@@ -46,7 +46,7 @@ pub struct HolderView {
 pub struct IndexUse<'a> {
     pub metadata: &'a Metadata,
     pub rank: &'a Rank,
-    pub plan: &'a Plan,
+    pub windows: &'a IndexWindows,
     pub index: &'a NamedIndex,
     pub index_position: usize,
     pub max_pending_count: usize,
@@ -57,7 +57,7 @@ pub struct IndexUse<'a> {
 pub async fn sum_proofs(
     channel: &Communicator,
     tree: &Tree,
-    proofs: Vec<oneshot::Receiver<u64>>,
+    proofs: Vec<Shared<oneshot::Receiver<u64>>>,
 ) -> Result<bool> {
     let mut sum = Some(0u64);
     for (position, proof) in (1..).zip(proofs) {
@@ -180,10 +180,7 @@ impl IndexUse<'_> {
 
     /// Returns `None` unless the ranks report only the keys of the rows that the plan can read.
     fn list_windows(&self) -> Option<Vec<(Side, Option<TimeWindows>)>> {
-        let sources = self.index.definition.iterate_sources(self.index.sides);
-        let windows =
-            sources.map(|(side, source)| (side, TimeWindows::new(self.plan, source.table)));
-        (self.index.guess_method == GuessMethod::Epoch).then(|| windows.collect())
+        (!self.windows.0.is_empty()).then(|| self.windows.0.clone())
     }
 
     fn find_end_time(&self) -> Option<i64> {

@@ -65,6 +65,7 @@ pub use self::preparation::prepare_all_metadata;
 pub use self::references::Reference;
 pub use self::refresh::RefreshProgram;
 pub use self::statistics::{FilledSlices, SLICE_RETENTION, SetupPolicy, StatisticsView};
+pub use self::time_windows::IndexWindows;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MetadataKey {

@@ -282,6 +282,7 @@ impl RefreshJobs<'_> {
             overlay: None,
             timeout: JOB_TIMEOUT,
             waits_for_completion: false,
+            group: None,
         };
         let start_time = Instant::now();
         let result = retrier.run_job(job).await.map(drop);

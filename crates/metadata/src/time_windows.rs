@@ -7,12 +7,16 @@ use std::ops::RangeInclusive;
 
 use cutwise_algebra::{Plan, Scan, ScanColumn};
 use cutwise_expression::{Expr, Function, is_identity_cast};
+use cutwise_holders::Side;
 use cutwise_segment::{Part, PartRows, TableSnapshot};
 use cutwise_types::{DataType, MICROSECONDS_PER_DAY, Result, TableId, Value};
 use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{GuessMethod, NamedIndex};
 
 /// A scan's filter rejects each row whose value of a date or timestamp column is outside `times`.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct TimeWindow {
     column_index: usize,
     /// In the column's unit.
@@ -22,10 +26,48 @@ struct TimeWindow {
 }
 
 /// One window for each scan of a table.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TimeWindows(Vec<TimeWindow>);
 
+/// The times that plans read of each side of an index. Empty if the ranks report the keys of all rows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct IndexWindows(pub(crate) Vec<(Side, Option<TimeWindows>)>);
+
+impl IndexWindows {
+    pub fn new(index: &NamedIndex, plan: &Plan) -> Self {
+        if index.guess_method != GuessMethod::Epoch {
+            return Self::default();
+        }
+        let sources = index.definition.iterate_sources(index.sides);
+        Self(sources.map(|(side, source)| (side, TimeWindows::new(plan, source.table))).collect())
+    }
+
+    /// Returns windows that cover those of both plans, which must name the same index.
+    pub fn unite(mut self, other: Self) -> Self {
+        for ((_, windows), (_, others)) in self.0.iter_mut().zip(other.0) {
+            *windows = windows.take().zip(others).map(|(windows, others)| windows.unite(others));
+        }
+        self
+    }
+}
+
 impl TimeWindows {
+    /// Keeps one window for each column.
+    fn unite(self, other: Self) -> Self {
+        let mut windows: Vec<TimeWindow> = Vec::new();
+        for new in self.0.into_iter().chain(other.0) {
+            match windows.iter_mut().find(|window| window.column_index == new.column_index) {
+                Some(TimeWindow { times, end_time, .. }) => {
+                    *times =
+                        *times.start().min(new.times.start())..=*times.end().max(new.times.end());
+                    *end_time = new.end_time.max(*end_time);
+                }
+                None => windows.push(new),
+            }
+        }
+        Self(windows)
+    }
+
     /// Returns `None` unless `plan` scans `table`, and every such scan has a latest time.
     pub fn new(plan: &Plan, table: TableId) -> Option<Self> {
         let scans = plan.list_filtered_scans().into_iter().filter(|(scan, _)| scan.table == table);

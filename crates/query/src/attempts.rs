@@ -316,7 +316,9 @@ impl<'a> QueryRun<'a> {
             corrections: corrections.unwrap_or_default(),
         };
         let setup_policy = self.choose_setup_policy(mode);
-        self.join_deadline.expire();
+        if job.group.is_none() {
+            self.join_deadline.expire();
+        }
         let (link_state, run_job) = (self.node.mesh.get_link_state(), self.retrier.run_job(job));
         let suffix = if is_resumption { ", on the same snapshot" } else { "" };
         let name = format!("Attempt {}{suffix}", self.attempt_count);
@@ -466,6 +468,7 @@ impl<'a> QueryRun<'a> {
             is_profiled: mode == Mode::ExplainAnalyze,
             result_storage: self.choose_result_storage(),
         };
+        let group = self.create_group_options(&program);
         Ok(Job {
             catalog: &attempt.catalog,
             control_tree,
@@ -492,6 +495,7 @@ impl<'a> QueryRun<'a> {
             overlay: self.request.overlay.clone(),
             timeout: self.get_time_limit(),
             waits_for_completion: mode == Mode::ExplainAnalyze,
+            group: group.filter(|_| mode == Mode::Run),
         })
     }
 

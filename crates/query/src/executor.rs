@@ -169,6 +169,11 @@ impl Executor {
         self.state.node.count_suspended_ranks()
     }
 
+    /// Returns how many of this node's queries have shared a snapshot with other statements.
+    pub fn count_grouped_jobs(&self) -> u64 {
+        self.state.node.count_grouped_jobs()
+    }
+
     pub fn count_fences(&self) -> usize {
         self.state.node.count_fences()
     }

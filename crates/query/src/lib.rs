@@ -75,6 +75,8 @@ pub struct QueryOptions {
     pub cache_mode: CacheMode,
     /// Whether the plan may be that of an earlier query with other literals.
     pub caches_plans: bool,
+    /// Whether a query that has a `sharing_scope` may share its tree and its pins with other statements.
+    pub groups_jobs: bool,
     /// Stops the first two plans at a random exchange, and perturbs the next. Off because it only
     /// wastes time; tests turn it on to change plans between stages (journal/stages.md).
     pub forces_replanning: bool,
@@ -104,6 +106,7 @@ impl Default for QueryOptions {
             planner: PlannerOptions::default(),
             cache_mode: CacheMode::On,
             caches_plans: true,
+            groups_jobs: true,
             forces_replanning: false,
             forces_streaming: false,
             forces_resumption: false,

@@ -251,11 +251,20 @@ impl QueryRun<'_> {
     /// Returns routes for `plan` on the graph of `input`, or `None` if the plan does not fit that graph.
     fn repair_routes(&self, plan: &DistributedPlan, input: &SearchInput<'_>) -> Option<Vec<Route>> {
         let participants = list_participants(&plan.root, self.node.id)?.union(&self.homes);
+        participants.is_subset(input.graph.get_nodes()).then_some(())?;
         let (mut routes, mut members) = (plan.routes.clone(), participants.clone());
-        for (tree, _) in routes[1..].iter_mut().flat_map(|route| &mut route.trees) {
-            let terminals = tree.list_members().intersection(&participants);
-            *tree = input.graph.repair_tree(tree, &terminals)?;
-            members = members.union(&tree.list_members());
+        // Equal trees of different plans compress each other, so they depend on no load or random seed.
+        let (graph, seed) = (input.graph.without_loads(), self.node.id.0.into());
+        for route in &mut routes[1..] {
+            let is_packed = route.trees.len() > 1;
+            for (tree, _) in &mut route.trees {
+                let terminals = tree.list_members().intersection(&participants);
+                *tree = match is_packed {
+                    true => graph.repair_tree(tree, &terminals)?,
+                    false => graph.build_shallow_tree(tree.root, &terminals, seed)?,
+                };
+                members = members.union(&tree.list_members());
+            }
         }
         let tree = input.graph.build_shallow_tree(self.node.id, &members, self.route_seed)?;
         routes[0].trees = vec![(tree, 1)];

@@ -9,7 +9,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use cutwise_runtime::{PlantedFault, is_fault_planted};
+use cutwise_execution::QueryProgram;
+use cutwise_job::GroupOptions;
+use cutwise_runtime::{PlantedFault, compute_digest, encode_message, is_fault_planted};
 use cutwise_trace::{QueryRecorder, Step};
 use cutwise_types::Result;
 use futures::FutureExt;
@@ -30,11 +32,16 @@ const MAX_ARRIVAL_GAP: Duration = Duration::from_millis(50);
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
 /// A planned run waits while other statements arrive within this time of each other, for at most
 /// `MAX_BURST_DELAY` from its creation, if the node has had identical ones within `DUPLICATE_RETENTION`.
-const MAX_BURST_GAP: Duration = Duration::from_millis(15);
+const MIN_BURST_GAP: Duration = Duration::from_millis(15);
+/// The gap grows by this for each statement of the burst, because a split repeats more runs.
+const BURST_GAP_PER_STATEMENT: Duration = Duration::from_micros(500);
+const MAX_BURST_GAP: Duration = Duration::from_millis(35);
 const MAX_BURST_DELAY: Duration = Duration::from_millis(150);
 const DUPLICATE_RETENTION: Duration = Duration::from_secs(60);
 /// A run's time limits count from its creation, so an older run would shorten a statement's.
 const MAX_JOINED_AGE: Duration = Duration::from_secs(1);
+/// A later attempt starts alone, in case the tables of other statements have ended the earlier ones.
+const MAX_GROUPED_ATTEMPT_COUNT: u32 = 3;
 
 /// The state of a session that two statements must have in common, besides their role and binding.
 #[derive(Clone, PartialEq, Eq)]
@@ -56,6 +63,9 @@ pub(crate) struct JoinDeadline {
 struct Arrivals {
     count: u64,
     latest_time: Option<Instant>,
+    /// The statements since `burst_start_time`, which is at most twice `MAX_BURST_DELAY` before the latest.
+    burst_count: u32,
+    burst_start_time: Option<Instant>,
     /// That of the latest statement which found an identical one.
     duplicate_time: Option<Instant>,
 }
@@ -76,7 +86,9 @@ impl BurstPosition {
         arrivals.duplicate_time.filter(|time| time.elapsed() < DUPLICATE_RETENTION)?;
         let other_time =
             if arrivals.count == self.number { self.previous_time } else { arrivals.latest_time };
-        let end_time = (other_time? + MAX_BURST_GAP).min(self.time + MAX_BURST_DELAY);
+        let gap =
+            (MIN_BURST_GAP + BURST_GAP_PER_STATEMENT * arrivals.burst_count).min(MAX_BURST_GAP);
+        let end_time = (other_time? + gap).min(self.time + MAX_BURST_DELAY);
         (end_time > Instant::now()).then_some(end_time)
     }
 }
@@ -112,6 +124,13 @@ impl SharedRuns {
         arrivals.count += 1;
         arrivals.duplicate_time = is_duplicate.then_some(time).or(arrivals.duplicate_time);
         let previous_time = arrivals.latest_time.replace(time);
+        if arrivals
+            .burst_start_time
+            .is_none_or(|start_time| time > start_time + 2 * MAX_BURST_DELAY)
+        {
+            (arrivals.burst_count, arrivals.burst_start_time) = (0, Some(time));
+        }
+        arrivals.burst_count += 1;
         BurstPosition {
             arrivals: self.arrivals.clone(),
             number: arrivals.count,
@@ -167,6 +186,22 @@ fn are_identical(left: &QueryRequest, right: &QueryRequest) -> bool {
         && left.options.export.is_some() == right.options.export.is_some()
         && left.view_names == right.view_names
         && left.plan == right.plan
+}
+
+impl QueryRun<'_> {
+    /// Returns `None` unless the current attempt may share its pins with other statements.
+    pub(crate) fn create_group_options(&self, program: &QueryProgram) -> Option<GroupOptions> {
+        let SharingScope { settings, is_in_transaction_block } =
+            self.request.sharing_scope.as_ref()?;
+        let scope = (&*self.request.origin.role_name, settings, is_in_transaction_block);
+        (self.request.options.groups_jobs && self.attempt_count <= MAX_GROUPED_ATTEMPT_COUNT).then(
+            || GroupOptions {
+                scope: compute_digest(&encode_message(&scope)),
+                shared_work: program.list_shared_work(),
+                start_time: self.join_deadline.time.clone(),
+            },
+        )
+    }
 }
 
 /// Runs `request`, or shares the run of an identical statement.

@@ -117,6 +117,7 @@ impl QueryRun<'_> {
                 overlay,
                 timeout,
                 waits_for_completion: false,
+                group: None,
             };
             let output = retrier.run_job(job).await?;
             Ok((decode_message(&output.profile.unwrap_or_default())?, retrier.get_latest_flow()))

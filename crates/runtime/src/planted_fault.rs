@@ -14,6 +14,7 @@ pub enum PlantedFault {
     UncheckedRegistration,
     LateJoin,
     SkippedLeaseWait,
+    LateMember,
     TrustedLogCopy,
     WrongVersion,
 }
@@ -44,6 +45,7 @@ mod selection {
         ("unchecked-registration", PlantedFault::UncheckedRegistration),
         ("late-join", PlantedFault::LateJoin),
         ("skipped-lease-wait", PlantedFault::SkippedLeaseWait),
+        ("late-member", PlantedFault::LateMember),
         ("trusted-log-copy", PlantedFault::TrustedLogCopy),
         ("wrong-version", PlantedFault::WrongVersion),
     ];

@@ -65,6 +65,11 @@ fn shared_runs_keep_the_promises_of_each_statement() {
 }
 
 #[test]
+fn job_groups_keep_the_promises_of_each_statement() {
+    check_simulation("--schedule=job-groups --seed-count=16");
+}
+
+#[test]
 fn snapshots_keep_the_order_of_writes_that_pass_their_fences() {
     check_simulation("--schedule=narrow-fences --seed-count=24");
 }
@@ -94,6 +99,7 @@ fn each_planted_fault_is_caught() {
         ("unchecked-registration", " --schedule=new-keys", "wrong answer"),
         ("skipped-lease-wait", " --schedule=replicated-tables", "lacks acknowledged write"),
         ("late-join", " --schedule=shared-runs", "lacks acknowledged write"),
+        ("late-member", " --schedule=job-groups", "lacks acknowledged write"),
         ("trusted-log-copy", " --schedule=absent-node", "lacks acknowledged write"),
         ("wrong-version", "", "not one snapshot"),
     ] {

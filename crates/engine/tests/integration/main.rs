@@ -25,6 +25,7 @@ mod foreign_disks;
 mod full_disks;
 mod harness;
 mod healing;
+mod job_groups;
 mod join_techniques;
 mod joining_nodes;
 mod key_changes;

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::harness::run_statement;
 
-const NODE_COUNT: u16 = 9;
+pub const NODE_COUNT: u16 = 9;
 const SCHEMA: &str = "
     CREATE TABLE meters (meter_id BIGINT PRIMARY KEY, tariff BIGINT);
     CREATE TABLE tariffs (tariff BIGINT PRIMARY KEY, name TEXT) WITH (nodes = 's004');
@@ -38,7 +38,7 @@ const SHAPES: [&str; 12] = [
     "SELECT count(*) FROM meters WHERE meter_id IN (SELECT meter_id FROM readings WHERE meter_id = $1 OR level = $2)",
 ];
 
-async fn start_filled_cluster() -> TestCluster {
+pub async fn start_filled_cluster() -> TestCluster {
     let topology = Topology::generate(TopologyKind::Grid, NODE_COUNT.into(), 1).unwrap();
     let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
     for node in 0..NODE_COUNT {

@@ -1,5 +1,6 @@
 //! The programs that a coordinator sends to its ranks.
 
+mod index_checks;
 mod query;
 mod sizing;
 

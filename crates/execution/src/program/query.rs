@@ -14,24 +14,23 @@ use bytes::Bytes;
 use cutwise_algebra::Plan;
 use cutwise_collective::Communicator;
 use cutwise_job::{JobResult, Rank};
-use cutwise_metadata::{IndexDefinition, IndexUse, NamedIndex, sum_proofs};
+use cutwise_metadata::{IndexDefinition, NamedIndex};
 use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::Result;
 use futures::FutureExt;
-use futures::future::{FusedFuture, try_join_all};
+use futures::future::FusedFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::index_checks::IndexChecks;
 use crate::executor::RankExecutor;
 use crate::interpreter::{HolderViewFuture, Interpreter, ProgramContext};
 use crate::stage::{CacheMode, Pipeline, Profiler, StageGraph, record_second_run};
 
 const FIRST_RUN_CHANNEL: usize = 0;
 const SECOND_RUN_CHANNEL: usize = 1;
-const PROOF_CHANNEL: usize = 2;
-const FIRST_INDEX_CHANNEL: usize = 3;
 /// Decoding a larger program would stall the links.
 const MAX_INLINE_DECODED_BYTES: usize = 32 << 10;
 
@@ -123,7 +122,7 @@ impl QueryProgram {
         profiler: &Profiler,
         communicator: &Communicator,
     ) -> JobResult<()> {
-        let decode_tree = |bytes: &Bytes| Tree::decode(bytes, &rank.catalog.topology);
+        let decode_tree = |bytes: &Bytes| rank.node.trees.decode_tree(bytes, &rank.catalog);
         let mut routes = vec![Route { trees: vec![(rank.control_tree.clone(), 1)] }];
         for trees in &self.routes {
             let trees = trees.iter().map(|(bytes, weight)| Ok((decode_tree(bytes)?, *weight)));
@@ -148,20 +147,8 @@ impl QueryProgram {
             let views = self.indexes.iter().zip(views).collect();
             Interpreter::run_plan(&context, &graph, views, channel, validation)
         };
-        let start_synchronization = |(index_position, index)| {
-            let ((sender, first_view), (proof_sender, proof)) =
-                (oneshot::channel(), oneshot::channel());
-            let max_pending_count = self.max_pending_count;
-            let channel =
-                communicator.detach_clock().open_channel(FIRST_INDEX_CHANNEL + index_position);
-            let (metadata, plan) = (&executor.metadata, &self.root);
-            let index = IndexUse { metadata, rank, plan, index, index_position, max_pending_count };
-            let synchronization =
-                index.synchronize_view(channel, central_tree, sender, proof_sender);
-            (synchronization, first_view.shared(), proof)
-        };
-        let (synchronizations, first_views, proofs): (Vec<_>, _, _) =
-            self.indexes.iter().enumerate().map(start_synchronization).collect();
+        let checks = IndexChecks::start(self, executor, rank, central_tree, communicator);
+        let first_views = checks.list_first_views();
 
         let views = {
             let channel = communicator.detach_clock().open_channel(FIRST_RUN_CHANNEL);
@@ -171,11 +158,10 @@ impl QueryProgram {
             // Without validation, `run` neither finishes nor fails.
             let mut run = pin!(run_plan(first_views, channel, is_valid).fuse());
             let validate_early = async {
-                let channel = communicator.detach_clock().open_channel(PROOF_CHANNEL);
                 if self.has_detour(central_tree, &rank.control_tree)
-                    && sum_proofs(&channel, &rank.control_tree, proofs).await?
+                    && let Some(time) = checks.prove_guesses(rank, communicator).await?
                 {
-                    validate(channel.get_logical_time());
+                    validate(time);
                 }
                 pending().await
             };
@@ -186,7 +172,7 @@ impl QueryProgram {
             };
             let views = tokio::select! {
                 biased;
-                views = try_join_all(synchronizations) => views?,
+                views = checks.wait_for_views() => views?,
                 failure = validate_early => return failure,
                 failure = run_until_failure => return failure,
             };

@@ -5,6 +5,7 @@
 //! for the stages that its pipeline reads.
 
 mod backlog;
+mod duplicates;
 mod graph;
 mod pipeline;
 mod profile;
@@ -13,6 +14,7 @@ mod spill;
 mod suspension;
 
 pub(crate) use self::backlog::{Backlog, BacklogEntry, MIN_TRACKED_ROW_COUNT, Work};
+pub(crate) use self::duplicates::RunningScans;
 pub(crate) use self::graph::{Stage, StageGraph, StageId};
 pub(crate) use self::pipeline::{OutputSize, Overflow, Pipeline, StageOutput, StageOutputs};
 pub(crate) use self::profile::{

@@ -22,11 +22,14 @@ use super::Pipeline;
 
 const RETENTION: Duration = Duration::from_secs(120);
 /// A pipeline over fewer rows is not even named.
-const MIN_ROW_COUNT: u64 = 100_000;
+pub(super) const MIN_ROW_COUNT: u64 = 100_000;
 /// An output is kept if computing it took `MIN_CPU_TIME`, and `INPUT_ROW_TIME` for each input row:
 /// about ten times as long as naming that row.
 const MIN_CPU_TIME: Duration = Duration::from_millis(10);
 const INPUT_ROW_TIME: Duration = Duration::from_nanos(500);
+/// An output that took `MIN_BRIEF_CPU_TIME` is kept for the queries that other coordinators send at once.
+const MIN_BRIEF_CPU_TIME: Duration = Duration::from_micros(1500);
+const BRIEF_RETENTION: Duration = Duration::from_secs(2);
 
 /// What a query keeps in, and takes from, the content cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +46,7 @@ struct CachedOutput {
     /// The row count and the digest of each input.
     inputs: Vec<(usize, Digest)>,
     rows: Batch,
+    retention: Duration,
 }
 
 /// The cache entry of one pipeline over one snapshot.
@@ -107,26 +111,30 @@ impl<'a> OutputEntry<'a> {
             context.tables.insert(*table, Arc::new(snapshot.clone()));
             let patch = execute_local(plan, &context)?;
             rows = combine_batches(&combine, &patch.fields, &[rows, patch.batch], &context)?;
-            self.insert_rows(&rows, cached.inputs.clone())?;
+            self.insert_rows(&rows, cached.inputs.clone(), cached.retention)?;
         }
         Relation::reserve(plan.get_fields(), rows, &self.context.resources.memory).map(Some)
     }
 
     /// Keeps `rows`, the whole output, if `cpu_time` justifies that.
     pub fn store_output(&self, rows: &Batch, cpu_time: Duration) -> Result<()> {
-        if self.mode == CacheMode::All || justifies_name(self.pipeline, cpu_time) {
-            self.insert_rows(
-                rows,
-                self.inputs
-                    .iter()
-                    .map(|input| (input.rows.row_count, input.compute_digest()))
-                    .collect(),
-            )?;
-        }
-        Ok(())
+        let retention = if self.mode == CacheMode::All || justifies_name(self.pipeline, cpu_time) {
+            RETENTION
+        } else if justifies_name(self.pipeline, cpu_time + MIN_CPU_TIME - MIN_BRIEF_CPU_TIME) {
+            BRIEF_RETENTION
+        } else {
+            return Ok(());
+        };
+        let inputs = self.inputs.iter().map(|input| (input.rows.row_count, input.compute_digest()));
+        self.insert_rows(rows, inputs.collect(), retention)
     }
 
-    fn insert_rows(&self, rows: &Batch, inputs: Vec<(usize, Digest)>) -> Result<()> {
+    fn insert_rows(
+        &self,
+        rows: &Batch,
+        inputs: Vec<(usize, Digest)>,
+        retention: Duration,
+    ) -> Result<()> {
         let scans = self.pipeline.plan.list_scans();
         let fragments = self.pipeline.list_fragments(self.context).map(|(table, snapshot)| {
             let scans = scans.iter().filter(|scan| scan.table == table);
@@ -137,8 +145,9 @@ impl<'a> OutputEntry<'a> {
             fragments: fragments.collect::<Result<_>>()?,
             inputs,
             rows: rows.clone(),
+            retention,
         };
-        self.cache.insert_value(self.name, Arc::new(output), rows.estimate_bytes(), RETENTION);
+        self.cache.insert_value(self.name, Arc::new(output), rows.estimate_bytes(), retention);
         Ok(())
     }
 

@@ -66,6 +66,8 @@ pub enum Schedule {
     NewKeys,
     /// No seed selects it.
     SharedRuns,
+    /// As `SharedRuns`, with different queries. No seed selects it.
+    JobGroups,
     /// Queries whose filters reject some of the concurrent writes. No seed selects it.
     NarrowFences,
     /// Transactions and restore points. No seed selects it.
@@ -100,7 +102,16 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
         Schedule::NewKeys => scenario.run_new_key_schedule().await,
         Schedule::NarrowFences => scenario.run_narrow_fence_schedule().await,
         Schedule::Snapshots => scenario.run_snapshot_schedule().await,
-        Schedule::SharedRuns => scenario.run_shared_run_schedule().await,
+        Schedule::SharedRuns => {
+            scenario
+                .run_shared_run_schedule(|scenario| scenario.start_burst_at_one_node(true))
+                .await
+        }
+        Schedule::JobGroups => {
+            scenario
+                .run_shared_run_schedule(|scenario| scenario.start_burst_at_one_node(false))
+                .await
+        }
         Schedule::Recovery | Schedule::RecoveryWithClusterId | Schedule::OldDisks => {
             scenario.run_recovery_schedule(schedule).await
         }

@@ -1,4 +1,4 @@
-//! A schedule in which identical queries arrive at one node between writes, and some are cancelled.
+//! A schedule in which identical or different queries arrive at one node between writes, and some are cancelled.
 
 use std::time::Duration;
 
@@ -15,14 +15,17 @@ const QUERIES_PER_BURST: usize = 16;
 const DENIED_ROLE: &str = "guest";
 
 impl Scenario {
-    pub(super) async fn run_shared_run_schedule(&mut self) -> Result<(), String> {
+    pub(super) async fn run_shared_run_schedule(
+        &mut self,
+        start_burst: fn(&mut Self),
+    ) -> Result<(), String> {
         let clients = self.clients.clone();
         let text = format!(
             "DROP ROLE IF EXISTS {DENIED_ROLE}; CREATE ROLE {DENIED_ROLE} PASSWORD 'password of guest'"
         );
         retry_statement(|| async { Some(clients.run_sql(NodeId(0), &text).await?.map(drop)) })
             .await?;
-        self.run_bursts_between_faults(Self::start_identical_queries).await
+        self.run_bursts_between_faults(start_burst).await
     }
 
     /// Injects one fault at a time.
@@ -48,7 +51,7 @@ impl Scenario {
         }
     }
 
-    fn start_identical_queries(&mut self) {
+    pub(super) fn start_burst_at_one_node(&mut self, are_identical: bool) {
         let nodes = self.topology.list_nodes();
         let (coordinator, shape) = (choose_node(&mut self.random, &nodes), self.choose_shape());
         let duration = Duration::from_millis([20, 150, 600][self.random.random_range(0..3)]);
@@ -62,6 +65,7 @@ impl Scenario {
         }
         for _ in 0..QUERIES_PER_BURST {
             let clients = self.clients.clone();
+            let shape = if are_identical { shape } else { self.choose_shape() };
             let delay = sleep(duration.mul_f64(self.random.random_range(0.0..1.5)));
             let cancellation_delay = match self.random.random_bool(0.25) {
                 true => self.choose_delay(0..200),
