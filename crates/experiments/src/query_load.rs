@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cutwise_engine::TestCluster;
 use cutwise_topology::{Topology, TopologyKind};
 use cutwise_types::{NodeId, SqlState};
@@ -19,6 +19,12 @@ const MINUTE_COUNT: usize = 10;
 const INSERT: &str = "INSERT INTO readings VALUES (NULL, 100)";
 const WRITES_PER_SECOND: usize = 20;
 const SECOND_COUNT: usize = 8;
+const JOINS_PER_SECOND: usize = 10;
+const ANALYST_SESSION_COUNT: usize = 32;
+/// Brings four texts of each reading to the coordinator.
+const ANALYST_QUERY: &str = "SET cutwise.content_cache = off; SET cutwise.query_sharing = off;
+    SELECT md5(meter_id || ' ' || minute || ' ' || i) FROM readings CROSS JOIN unnest(ARRAY[1, 2, 3, 4]) i";
+const OPERATOR_QUERY_COUNT: usize = 10;
 const SCREEN_COUNT: usize = 50;
 const PANEL_COUNT: usize = 10;
 /// The statements of screens that refresh together arrive within this time.
@@ -30,11 +36,12 @@ struct Load {
     random: ChaCha8Rng,
 }
 
+/// Each of `steps` is a number of queries a second, `joins`, `screens` or `analyst`.
 pub async fn measure_query_load(
     seed: u64,
     node_count: usize,
     bandwidth_bps: u32,
-    rates: &[&str],
+    steps: &[&str],
 ) -> Result<()> {
     let mut file = Topology::generate(TopologyKind::Mesh, node_count, seed)?.to_file();
     file.links.iter_mut().for_each(|link| link.bandwidth_bps = bandwidth_bps.into());
@@ -51,12 +58,19 @@ pub async fn measure_query_load(
     let mut load = Load { cluster, node_count, random: ChaCha8Rng::seed_from_u64(seed) };
     println!("| Queries a second | Answered | Refused | p50 | p99 | Writes p50 | p99 |");
     println!("| ---: | ---: | ---: | ---: | ---: | ---: | ---: |");
-    for rate in rates {
-        load.measure_rate(rate.parse()?).await?;
+    for &step in steps {
+        match step {
+            "joins" => load.measure_rate(JOINS_PER_SECOND, 2).await?,
+            "screens" => {
+                let lone_bytes = load.measure_screens(1).await?;
+                load.measure_screens(SCREEN_COUNT).await?;
+                let ratio = load.measure_screens(SCREEN_COUNT).await? / lone_bytes;
+                println!("{SCREEN_COUNT} screens take {ratio:.1} times the link bytes of one");
+            }
+            "analyst" => load.measure_analyst().await?,
+            rate => load.measure_rate(rate.parse()?, 1).await?,
+        }
     }
-    let lone_bytes = load.measure_screens(1).await?;
-    let ratio = load.measure_screens(SCREEN_COUNT).await? / lone_bytes;
-    println!("{SCREEN_COUNT} screens take {ratio:.1} times the link bytes of one");
     Ok(())
 }
 
@@ -94,13 +108,18 @@ impl Load {
         (0..count).map(|_| Instant::now() + duration.mul_f64(self.random.random())).collect()
     }
 
-    async fn measure_rate(&mut self, rate: usize) -> Result<()> {
+    /// With an even `number_step`, every query is a join.
+    async fn measure_rate(&mut self, rate: usize, number_step: usize) -> Result<()> {
         sleep(Duration::from_secs(5)).await;
         let duration = Duration::from_secs(SECOND_COUNT as u64);
         let [query_times, write_times] =
             [rate, WRITES_PER_SECOND].map(|rate| self.draw_times(rate * SECOND_COUNT, duration));
         let queries = query_times.into_iter().enumerate().map(|(number, time)| {
-            self.time_query(NodeId((number % 3 * self.node_count / 3) as u16), number, time)
+            self.time_query(
+                NodeId((number % 3 * self.node_count / 3) as u16),
+                number * number_step,
+                time,
+            )
         });
         let writes = write_times.into_iter().enumerate().map(async |(number, time)| {
             sleep_until(time).await;
@@ -115,6 +134,47 @@ impl Load {
             (compute_percentiles(latencies), compute_percentiles(writes));
         println!(
             "| {rate} | {answered_count} | {refused_count} | {median:.0?} | {p99:.0?} | {write_median:.0?} | {write_p99:.0?} |"
+        );
+        Ok(())
+    }
+
+    /// Times the operator's queries at the node of an analyst whose sessions keep its links busy.
+    async fn measure_analyst(&self) -> Result<()> {
+        let text = "CREATE ROLE analyst PASSWORD 'password of analyst' READONLY";
+        self.cluster.run_sql(NodeId(0), text).await?;
+        let node = self.cluster.get_node(NodeId(0)).context("the coordinator stopped")?;
+        let run_analyst = async |_| {
+            let mut session = node.open_session("analyst");
+            loop {
+                match session.run_sql(ANALYST_QUERY).await {
+                    Err(error) if error.state != SqlState::OVERLOADED => {
+                        return Err::<(), _>(error);
+                    }
+                    _ => {}
+                }
+            }
+        };
+        let run_operator = async |priority: &str| {
+            let text =
+                format!("ALTER ROLE {} SET cutwise.priority = '{priority}'", TestCluster::USER);
+            self.cluster.run_sql(NodeId(0), &text).await?;
+            let mut max_latency = Duration::ZERO;
+            for number in 0..OPERATOR_QUERY_COUNT {
+                let time = Instant::now() + Duration::from_millis(300);
+                let latency = self.time_query(NodeId(0), number, time).await?;
+                max_latency = max_latency.max(latency.context("the operator was refused")?);
+            }
+            anyhow::Ok(max_latency)
+        };
+        let lone_latency = run_operator("normal").await?;
+        let latencies = tokio::select! {
+            biased;
+            result = try_join_all((0..ANALYST_SESSION_COUNT).map(run_analyst)) => return Ok(result.map(drop)?),
+            latencies = async { anyhow::Ok([run_operator("normal").await?, run_operator("high").await?]) } => latencies?,
+        };
+        println!(
+            "\nThe operator's slowest query: {lone_latency:.0?} alone, {:.0?} beside the analyst, {:.0?} with high priority",
+            latencies[0], latencies[1]
         );
         Ok(())
     }

@@ -119,6 +119,7 @@ impl Rank {
             homes: self.homes.clone(),
             local: self.local.clone(),
             retained: self.retained.clone(),
+            shared_work: self.shared_work.clone(),
             overlay: self.overlay.clone(),
             events: self.events.clone(),
             ..*self

@@ -74,6 +74,7 @@ impl Membership {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct SharedWork {
     pub snapshot: Arc<GroupSnapshot>,
     bundle: Arc<Bundle>,
