@@ -130,7 +130,12 @@ async fn an_error_or_a_cancellation_at_any_time_ends_only_its_own_query() {
 #[tokio::test(start_paused = true)]
 async fn a_long_transfer_does_not_delay_the_other_members() {
     let cluster = start_prepared_cluster().await;
-    let text = "SELECT count(DISTINCT md5(meter_id || ' ' || level || ' ' || i)) FROM readings, generate_series(1, 1000) i";
+    let text = "INSERT INTO readings (level) SELECT i::bigint * i * i * i % 100000000000031 FROM generate_series(1, 40000) i";
+    cluster.run_sql(NodeId(NODE_COUNT - 1), text).await.unwrap();
+    cluster.run_sql(NodeId(0), "ANALYZE").await.unwrap();
+    run_joins(&cluster, 1, "SELECT 1").await;
+    sleep(Duration::from_secs(5)).await;
+    let text = "SELECT level, level * 7919 % 1000003 FROM readings";
     let (_, (_, long_latency), latency) = tokio::join!(
         biased;
         run_joins(&cluster, 1, "SELECT 1"),
