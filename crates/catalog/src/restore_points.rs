@@ -75,6 +75,10 @@ impl SnapshotContents {
         }
     }
 
+    pub fn has_table(&self, id: TableId) -> bool {
+        self.tables.contains_key(&id)
+    }
+
     /// Returns why the snapshot cannot be read with the current definition `table`, if it cannot.
     pub fn find_conflict(&self, table: &TableSchema) -> Option<&'static str> {
         let Some(constraints) = self.tables.get(&table.id) else {

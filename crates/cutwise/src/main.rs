@@ -54,9 +54,9 @@ enum Command {
     /// Show or change the topology of a running cluster.
     #[command(subcommand)]
     Topology(commands::topology::Arguments),
-    /// Save one fragment of a table to a file.
+    /// Save the whole grid to a directory, or one fragment to a file.
     Backup(commands::backup::BackupArguments),
-    /// Replace the connected node's fragment of a table with a backup.
+    /// Restore a backup, or one of its tables or homes.
     Restore(commands::backup::RestoreArguments),
     /// Generate a topology or a grid workload.
     #[command(subcommand)]

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cutwise_algebra::Plan;
-use cutwise_catalog::CatalogSnapshot;
+use cutwise_catalog::{CatalogSnapshot, SnapshotContents};
 use cutwise_expression::Expr;
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_sql::{
     BindContext, CatalogFunction, CatalogObject, CatalogRelation, Description, ObjectKind,
-    OutputColumn, ParsedStatement, Privilege,
+    OutputColumn, ParsedStatement, Privilege, STORED_ROWS_FUNCTION,
 };
 use cutwise_types::{
     Batch, Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema, TimeZone,
@@ -26,8 +26,8 @@ use crate::readable_nodes::NodeSelection;
 use crate::routing::find_home_node;
 use crate::settings::{HOME, SCOPE, Settings};
 use crate::system_tables::{
-    CATALOG_FUNCTIONS, build_internal_call, call_trace_function, find_trace_function, list_objects,
-    read_system_table,
+    CATALOG_FUNCTIONS, build_internal_call, call_trace_function, find_stored_table,
+    find_trace_function, list_objects, read_system_table,
 };
 
 /// Owns its data, so that binding can run on another thread.
@@ -54,8 +54,8 @@ pub struct SessionContext {
     /// What the binder has asked of `activity`.
     pub requested_activity: Arc<Mutex<ActivityFilter>>,
     pub activity: Option<Arc<ActivityReport>>,
-    /// The nodes that had fragments in the transaction's snapshot.
-    pub snapshot_nodes: Option<NodeSet>,
+    /// That of a `REPEATABLE READ` transaction, once it has one.
+    pub snapshot: Option<Arc<SnapshotContents>>,
     pub process_id: i32,
     pub temporary_tables: Vec<Arc<TableSchema>>,
     pub user: Arc<str>,
@@ -83,7 +83,7 @@ impl SessionContext {
             has_optional_barrier: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
-            snapshot_nodes: None,
+            snapshot: None,
             process_id: 0,
             temporary_tables: Vec::new(),
             user: "".into(),
@@ -158,8 +158,8 @@ impl BindContext for SessionContext {
     }
 
     fn get_nodes(&self) -> NodeSet {
-        if let Some(nodes) = &self.snapshot_nodes {
-            return nodes.clone();
+        if let Some(snapshot) = &self.snapshot {
+            return snapshot.nodes.clone();
         }
         // A node with an old disk may not know that it has started.
         let mut nodes = self.catalog.list_started_nodes();
@@ -212,7 +212,7 @@ impl BindContext for SessionContext {
     }
 
     fn is_system_function(&self, name: &str) -> bool {
-        find_trace_function(name).is_some()
+        name == STORED_ROWS_FUNCTION || find_trace_function(name).is_some()
     }
 
     fn call_system_function(
@@ -220,7 +220,10 @@ impl BindContext for SessionContext {
         name: &str,
         arguments: &[cutwise_types::Value],
     ) -> Result<CatalogRelation> {
-        call_trace_function(self, name, arguments)
+        match name {
+            STORED_ROWS_FUNCTION => find_stored_table(self, arguments),
+            _ => call_trace_function(self, name, arguments),
+        }
     }
 
     fn get_current_node(&self) -> NodeId {

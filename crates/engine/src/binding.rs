@@ -161,8 +161,7 @@ impl Session {
             has_optional_barrier: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
-            snapshot_nodes: (self.transaction.snapshot.as_ref())
-                .map(|snapshot| snapshot.contents.nodes.clone()),
+            snapshot: self.transaction.snapshot.as_ref().map(|snapshot| snapshot.contents.clone()),
             process_id: self.entry.process_id,
             temporary_tables: self
                 .list_temporary_tables()

@@ -121,6 +121,16 @@ fn is_normalized_by_libpq(password: &str) -> bool {
     has_valid_direction && !PROHIBITED_TABLES.iter().any(|table| mapped.contains(table))
 }
 
+/// Returns the text that `PASSWORD` takes, or `None` if no password matches `verifier`.
+pub(crate) fn format_verifier(verifier: &ScramVerifier) -> Option<String> {
+    let ScramVerifier { iteration_count, salt, stored_key, server_key } = verifier;
+    stored_key.iter().any(|&byte| byte != 0).then(|| {
+        let [salt, stored_key, server_key] =
+            [salt, stored_key, server_key].map(|bytes| BASE64_STANDARD.encode(bytes));
+        format!("SCRAM-SHA-256${iteration_count}:{salt}${stored_key}:{server_key}")
+    })
+}
+
 /// Parses `<iteration count>:<salt>$<stored key>:<server key>`, the format of RFC 5803.
 fn parse_verifier(text: &str) -> Option<ScramVerifier> {
     let [iteration_count, salt, stored_key, server_key] =

@@ -123,7 +123,7 @@ impl Expr {
         let Some((function, arguments)) = self.as_call() else { return true };
         match (function, arguments) {
             (And | Or | Not | IsNull | IsNotNull | IsNotDistinctFrom | InList, _) => true,
-            (Case | Coalesce | Greatest | Least, _) => true,
+            (Case | Coalesce | Greatest | Least | RowHash, _) => true,
             (Any(test) | All(test), _) => test.to_function().is_comparison(),
             (Zoned(_), [.., zone_name]) if !has_full_history(zone_name) => false,
             (Cast | Zoned(ZonedFunction::Cast), [argument, ..]) => {

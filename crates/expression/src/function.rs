@@ -63,6 +63,8 @@ pub enum Function {
     /// literal `n`. The result is a nondecreasing function of the value, from -1 to `n + 1`, which
     /// divides the range evenly.
     RangeBucket,
+    /// Returns [`hash_exact_row`](cutwise_types::hash_exact_row) of its arguments, as a `BIGINT`.
+    RowHash,
 }
 
 /// A function of `TIMESTAMPTZ` in a session time zone, whose name is an additional last argument.
@@ -315,6 +317,7 @@ impl Function {
             | Self::IsNotDistinctFrom
             | Self::InList
             | Self::CheckSingleValue
+            | Self::RowHash
             | Self::Case
             | Self::Coalesce
             | Self::Greatest

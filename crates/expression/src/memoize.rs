@@ -55,7 +55,7 @@ pub fn estimate_cost(expr: &Expr) -> usize {
     match function {
         And | Or | Not | IsNull | IsNotNull => 0,
         _ if function.is_comparison() => 0,
-        HashBucket => 2,
+        HashBucket | RowHash => 2,
         InList => arguments.len() / 4,
         Case | Coalesce | Greatest | Least if !is_numeric => 2,
         _ if !is_primitive(data_type) => LOOKUP_COST,

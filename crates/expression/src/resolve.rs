@@ -219,6 +219,7 @@ fn resolve_variadic(name: &str, types: &[Option<&DataType>]) -> Result<Option<Si
                 common.to_array(),
             ),
         },
+        ("cutwise_row_hash", 1..) => with_own_types(Function::RowHash, DataType::BigInt),
         ("concat", 1..) => with_own_types(Function::Text(TextFunction::Concat), DataType::Text),
         ("concat_ws", 2..) if starts_with_text => {
             with_own_types(Function::Text(TextFunction::ConcatWithSeparator), DataType::Text)

@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cutwise_types::{Column, ColumnData, Result, Value, mix_bits};
+use cutwise_types::{Result, mix_bits, update_exact_hashes};
 use itertools::{EitherOrBoth, Itertools};
 use roaring::{RoaringBitmap, RoaringTreemap};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{BLOCK_ROW_COUNT, Part, PartRows, SegmentId, SnapshotVersion, TableSnapshot};
 
@@ -165,11 +164,7 @@ fn hash_part(part: &Part, columns: &[usize]) -> Result<Vec<(u64, u64)>> {
                 Some(reader) => Arc::new(reader.read_block(start / BLOCK_ROW_COUNT)?),
                 None => part.read(&[index], rows.clone())?.columns.swap_remove(0),
             };
-            for (row, (_, hash)) in block.iter_mut().enumerate() {
-                let value_hash =
-                    if column.is_null(row) { mix_bits(*hash) } else { hash_cell(&column, row) };
-                *hash = mix_bits(*hash ^ value_hash);
-            }
+            update_exact_hashes(&column, block.iter_mut().map(|(_, hash)| hash));
         }
         match part.find_live_rows(rows) {
             Some(offsets) => live_rows.extend(offsets.iter().map(|&row| block[row as usize])),
@@ -180,43 +175,9 @@ fn hash_part(part: &Part, columns: &[usize]) -> Result<Vec<(u64, u64)>> {
     Ok(live_rows)
 }
 
-/// Does not depend on the representation of `column`.
-fn hash_cell(column: &Column, row: usize) -> u64 {
-    let hash_decimal = |mantissa: i64, scale: u16| mix_bits(mantissa as u64) ^ u64::from(scale);
-    match &column.data {
-        ColumnData::Boolean(values) => values[row].into(),
-        ColumnData::Integer(values) => values[row] as u64,
-        ColumnData::Float(values) => values[row].to_bits(),
-        ColumnData::Decimal { scale, mantissas } => hash_decimal(mantissas[row], *scale),
-        ColumnData::Text { dictionary, codes } => {
-            xxh3_64(dictionary[codes[row] as usize].as_bytes())
-        }
-        ColumnData::Interval { .. } | ColumnData::Array { .. } => {
-            hash_serialized(&column.get_value(row))
-        }
-        ColumnData::Generic(values) => {
-            let hash = match &values[row] {
-                Value::Boolean(value) => Some((*value).into()),
-                Value::Integer(value) => Some(*value as u64),
-                Value::Float(value) => Some(value.to_bits()),
-                Value::Text(text) => Some(xxh3_64(text.as_bytes())),
-                Value::Numeric(value) => i64::try_from(&value.mantissa)
-                    .ok()
-                    .map(|mantissa| hash_decimal(mantissa, value.scale)),
-                _ => None,
-            };
-            hash.unwrap_or_else(|| hash_serialized(&values[row]))
-        }
-    }
-}
-
-fn hash_serialized(value: &Value) -> u64 {
-    xxh3_64(&postcard::to_io(value, Vec::new()).expect("writing to a vector cannot fail"))
-}
-
 #[cfg(test)]
 mod tests {
-    use cutwise_types::{Batch, Numeric};
+    use cutwise_types::{Batch, Numeric, Value};
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 

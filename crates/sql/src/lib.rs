@@ -19,7 +19,8 @@ mod substitution;
 
 pub use access::{AccessStatement, GrantSubject, Privilege, RoleChange, RoleOptions};
 pub use binder::{
-    HOME_COLUMN_NAME, bind, build_lookup, create_home_column, describe, get_json_type,
+    HOME_COLUMN_NAME, STORED_ROWS_FUNCTION, bind, build_lookup, create_home_column, describe,
+    get_json_type,
 };
 pub use context::{
     BindContext, CatalogObject, CatalogRelation, Description, ObjectKind, Parameter,

@@ -161,7 +161,7 @@ pub(crate) async fn manage_space(store: Store) {
         context.space.retention_bytes.store(retention_bytes, Ordering::Relaxed);
         // No write is refused while a retained version has space to give up.
         if (reserve.is_full || available_bytes < headroom_bytes)
-            && evict_retained_rows(context, &copies).await
+            && evict_retained_rows(context, &copies, reserve.is_full).await
         {
             (reserve.is_full, has_write_failed) = (context.space.is_full(), false);
             continue;

@@ -10,6 +10,7 @@ mod compare;
 mod data_type;
 mod error;
 mod exact_float;
+mod exact_hash;
 mod hash;
 mod identifiers;
 mod inline_text;
@@ -38,6 +39,7 @@ pub use error::{Error, Result, SqlState};
 pub use exact_float::{
     ExactFloat, FloatFormat, create_float_overflow_error, decompose_float, is_negative_zero,
 };
+pub use exact_hash::{hash_exact_row, hash_exact_rows, update_exact_hashes};
 pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash_value, mix_bits};
 pub use identifiers::{NodeId, NodeSet, Position, SnapshotId, TableId};
 pub use inline_text::{MAX_INLINE_LENGTH, NumberedTextBuilder, Text};

@@ -1,6 +1,7 @@
 //! Tests that run the `cutwise` binary.
 
 mod access;
+mod backups;
 mod bad_input;
 mod commands;
 mod connections;

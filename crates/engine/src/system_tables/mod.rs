@@ -6,6 +6,7 @@
 mod access;
 mod activity;
 mod advice;
+mod definitions;
 mod functions;
 mod objects;
 mod operations;
@@ -20,6 +21,7 @@ use std::sync::atomic::Ordering;
 use cutwise_sql::{CatalogRelation, OutputColumn};
 use cutwise_types::{DataType, Value};
 
+pub use self::definitions::find_stored_table;
 pub use self::functions::{CATALOG_FUNCTIONS, build_internal_call};
 pub use self::objects::list_objects;
 pub use self::trace::{call_trace_function, find_trace_function};
@@ -48,6 +50,7 @@ const SYSTEM_TABLES: &[(&str, RowLister)] = &[
     ("queries", |node, context| activity::list_queries(node, context)),
     ("cluster_queries", |_, context| activity::list_cluster_queries(context)),
     ("sessions", |_, context| activity::list_sessions(context)),
+    ("definitions", |_, context| definitions::list_definitions(context)),
     ("restore_points", |_, context| restore_points::list_restore_points(context)),
     ("tables", |_, context| schema::list_tables(&context.catalog)),
     ("columns", |_, context| schema::list_columns(context)),

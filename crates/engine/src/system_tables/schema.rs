@@ -165,7 +165,10 @@ pub fn describe_constraints(catalog: &CatalogSnapshot) -> impl Iterator<Item = C
     catalog.tables.values().flat_map(|table| describe_table_constraints(catalog, table))
 }
 
-fn describe_table_constraints(catalog: &CatalogSnapshot, table: &TableSchema) -> Vec<Constraint> {
+pub fn describe_table_constraints(
+    catalog: &CatalogSnapshot,
+    table: &TableSchema,
+) -> Vec<Constraint> {
     let describe_key = |index: usize, column_indexes: &[usize]| {
         let column_names = list_column_names(table, column_indexes);
         Constraint {

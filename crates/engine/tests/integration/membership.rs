@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
 pub const RING: [(usize, usize); 6] = [(0, 1), (1, 2), (2, 3), (3, 4), (4, 5), (5, 0)];
-const WITHOUT_NODE_3: [(usize, usize); 5] = [(0, 1), (1, 2), (2, 4), (4, 5), (5, 0)];
+pub const WITHOUT_NODE_3: [(usize, usize); 5] = [(0, 1), (1, 2), (2, 4), (4, 5), (5, 0)];
 
 pub async fn start_ring() -> TestCluster {
     let topology = Topology::from_pairs(6, &RING).unwrap();

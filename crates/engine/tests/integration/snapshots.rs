@@ -1,5 +1,6 @@
 //! `REPEATABLE READ` transactions and restore points.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_engine::TestCluster;
@@ -11,6 +12,8 @@ use tokio::time::sleep;
 use crate::harness::{
     build_ring, check_on_new_cluster, check_script, run_statement, start_cluster,
 };
+
+use crate::membership::{RING, WITHOUT_NODE_3, apply_links, start_ring};
 
 const SECOND: Duration = Duration::from_secs(1);
 const SCHEMA: &str = "CREATE TABLE readings (meter BIGINT, read_at TIMESTAMP, energy BIGINT);
@@ -402,4 +405,65 @@ async fn restore_point_is_exact_after_a_crash_of_each_node_at_each_step_of_its_c
             row_count += 1;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn marginals_of_a_restore_point_use_no_section_or_residual_of_the_current_model() {
+    let cluster = start_cluster().await;
+    let text =
+        "CREATE TABLE model (factor_id BIGINT, variables TEXT[], states INTEGER[], weight FLOAT8)";
+    execute_sql(&cluster, 0, text).await;
+    let query =
+        "SELECT probability FROM marginals('model', ARRAY['v1', 'v4990']) ORDER BY variable, state";
+    let mut answers = Vec::new();
+    for version in [1, 2] {
+        for (node, numbers) in [(1, "0, 4999"), (3, "5000, 5010")] {
+            let text = format!(
+                "DELETE FROM model WHERE cutwise_node = current_node() AND ({version} = 1 OR factor_id % 2 = 0); \
+                 INSERT INTO model SELECT i, ARRAY['v' || i, 'v' || (i + 1)], ARRAY[s / 2, s % 2], 1 + s * {version} \
+                 FROM generate_series({numbers}, {version}) AS i, generate_series(0, 3) AS s"
+            );
+            execute_sql(&cluster, node, &text).await;
+        }
+        sleep(40 * SECOND).await;
+        answers.push(run_sql(&cluster, 2, query).await);
+        if version == 1 {
+            execute_sql(&cluster, 0, "SELECT pg_create_restore_point('before')").await;
+        }
+    }
+    assert!(answers[0].starts_with("[0.") && answers[0] != answers[1], "{answers:?}");
+    for _ in 0..2 {
+        assert_eq!(read_restore_point(&cluster, 2, query).await, answers[0]);
+        assert_eq!(run_sql(&cluster, 2, query).await, answers[1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_point_lacks_an_added_node_and_is_refused_without_a_removed_one() {
+    let cluster = start_ring().await;
+    let script = "3: INSERT INTO events VALUES ('removed') => INSERT 0 1
+        4: INSERT INTO events VALUES ('kept') => INSERT 0 1
+        0: CREATE TABLE pinned (id TEXT) WITH (nodes = 's003,s004') => CREATE TABLE
+        0: SELECT pg_create_restore_point('before'); SELECT 1 => [1]
+        3: DELETE FROM events WHERE cutwise_node = 's003' => DELETE 1";
+    check_script(&cluster, script).await;
+    let added_links = [(0, 6), (2, 6), (2, 4)];
+    let links = [&RING[..], &added_links].concat();
+    apply_links(&cluster, &links, "").await.unwrap();
+    let topology = Arc::new(Topology::from_pairs(7, &links).unwrap());
+    cluster.start_new_node(NodeId(6), topology).await.unwrap();
+    sleep(30 * SECOND).await;
+    let script = "6: INSERT INTO events VALUES ('added') => INSERT 0 1
+        6: SET TRANSACTION SNAPSHOT 'before'; TABLE events ORDER BY 1 => [kept, removed]
+        6: SET TRANSACTION SNAPSHOT 'before'; SET LOCAL cutwise.scope = 'local'; TABLE events => []";
+    check_script(&cluster, script).await;
+    apply_links(&cluster, &[&WITHOUT_NODE_3[..], &added_links[..2]].concat(), "").await.unwrap();
+    cluster.crash_node(NodeId(3));
+    sleep(90 * SECOND).await;
+    let script = "1: SET TRANSACTION SNAPSHOT 'before'; TABLE events => 72000 s003
+        1: SET TRANSACTION SNAPSHOT 'before'; SELECT id FROM events WHERE cutwise_node <> 's000' => 72000 s003
+        1: SET TRANSACTION SNAPSHOT 'before'; SELECT id FROM events WHERE cutwise_node IN (SELECT node FROM cutwise.nodes) => [kept]
+        1: SET TRANSACTION SNAPSHOT 'before'; TABLE pinned => 72000 removed
+        1: SELECT incomplete_nodes, single_copy_nodes FROM cutwise.restore_points => [{s003}|{}]";
+    check_script(&cluster, script).await;
 }

@@ -121,6 +121,7 @@ impl<'a> Call<'a> {
             (HashBucket, [keys @ .., Value::Integer(bucket_count)]) => {
                 Ok(Value::Integer(select_bucket(cutwise_types::hash_row(keys), *bucket_count)))
             }
+            (RowHash, values) => Ok(Value::Integer(cutwise_types::hash_exact_row(values) as i64)),
             (RangeBucket, [value, low, high, Value::Integer(count)]) => Ok(Value::Integer(
                 crate::range_bucket::compute_range_bucket([value, low, high], *count),
             )),

@@ -147,6 +147,12 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
             let hashes = cutwise_types::hash_rows(&columns, row_count).into_iter();
             ColumnData::Integer(hashes.map(|hash| select_bucket(hash, *bucket_count)).collect())
         }
+        (RowHash, inputs) => {
+            let columns = inputs.iter().map(|input| input.clone().into_column(row_count));
+            let rows = cutwise_types::Batch::new(columns.collect(), row_count);
+            let hashes = cutwise_types::hash_exact_rows(&rows).into_iter();
+            return Some(ColumnData::Integer(hashes.map(|hash| hash as i64).collect()).into());
+        }
         (Not, [input]) => ColumnData::Boolean(input.find_equal(false, row_count).into_owned()),
         (function, [left, right]) if function.is_comparison() => {
             (comparison::compare_inputs(function, left, right).map(ColumnData::Boolean))

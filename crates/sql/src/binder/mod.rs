@@ -40,6 +40,7 @@ mod signal;
 mod source_home;
 mod spelling;
 mod statement;
+mod stored_rows;
 mod subquery;
 mod subquery_keys;
 mod table;
@@ -67,6 +68,7 @@ pub(crate) use definition::get_public_name;
 use grouping::KeyDependency;
 pub(crate) use index_vector::LowerBounds;
 use scope::Level;
+pub use stored_rows::STORED_ROWS_FUNCTION;
 pub use table::{HOME_COLUMN_NAME, create_home_column};
 use view_barrier::{ViewBarrier, bind_with_barriers};
 

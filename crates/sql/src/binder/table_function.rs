@@ -8,6 +8,7 @@ use sqlparser::ast;
 use super::Binder;
 use super::literal::build_integer;
 use super::scope::Relation;
+use super::stored_rows::STORED_ROWS_FUNCTION;
 use crate::CatalogRelation;
 use crate::parser::fold_identifier;
 use crate::predicate::{build_not, count_nodes};
@@ -93,17 +94,17 @@ impl Binder<'_> {
     }
 
     fn bind_system_function(&mut self, name: &str, arguments: &[&ast::Expr]) -> Result<Relation> {
-        let bind_argument =
-            |argument| self.bind_constant(argument, &DataType::BigInt, "the id of a query");
+        let bind_argument = |argument| self.bind_constant(argument, &DataType::BigInt, "an id");
         let mut values =
             arguments.iter().copied().map(bind_argument).collect::<Result<Vec<_>>>()?;
-        if self.is_describing() {
+        if self.is_describing() && name != STORED_ROWS_FUNCTION {
             values = vec![Value::Null; values.len().max(1)];
         }
         match self.context.call_system_function(name, &values)? {
             CatalogRelation::Virtual { columns, rows } => {
                 Ok(self.build_virtual_relation(name, columns, rows))
             }
+            CatalogRelation::Table(table) => Ok(self.bind_stored_rows(&table)),
             _ => Err(Error::internal(format!("function {name} returned no rows of its own"))),
         }
     }

@@ -1,5 +1,7 @@
 //! Views. They are stored as text, with the state that fixes the text's meaning.
 
+use std::collections::BTreeMap;
+
 use cutwise_types::{
     DataType, Error, Result, SqlState, TimeZone, Value, ViewEnvironment, parse_value,
 };
@@ -24,14 +26,18 @@ impl Binder<'_> {
             (create.temporary, "a temporary view"),
             (create.if_not_exists, "CREATE VIEW IF NOT EXISTS"),
         ])?;
-        self.check_view_options(&create.options)?;
+        let column_counts = self.bind_view_options(&create.options)?;
         let mut sql = query_text.to_string();
         if !create.columns.is_empty() {
             let names =
                 create.columns.iter().map(|column| quote_identifier(&column.name)).join(", ");
             sql = format!("SELECT * FROM ({sql}) AS renamed ({names})");
         }
+        self.visible_column_counts = column_counts.clone();
         let query = self.enter_definition(|binder| binder.bind_query_text(&sql))?;
+        for (name, count) in &mut self.column_counts {
+            *count = column_counts.get(name).map_or(*count, |&limit| limit.min(*count));
+        }
         reject_duplicate_names(&query.names)?;
         reject_features(&[(self.reads_temporary_table, "a view of a temporary table")])?;
         let name = get_public_name(&create.name)?;
@@ -56,10 +62,15 @@ impl Binder<'_> {
         })
     }
 
-    /// Every view is a security barrier, so no accepted option needs to be stored.
-    fn check_view_options(&mut self, options: &ast::CreateTableOptions) -> Result<()> {
+    /// Returns the option `column_counts`, with which a restored view sees only the first columns of its
+    /// relations. Every view is a security barrier, so no other accepted option has an effect.
+    fn bind_view_options(
+        &mut self,
+        options: &ast::CreateTableOptions,
+    ) -> Result<BTreeMap<String, usize>> {
+        let mut column_counts = BTreeMap::new();
         let options = match options {
-            ast::CreateTableOptions::None => return Ok(()),
+            ast::CreateTableOptions::None => return Ok(column_counts),
             ast::CreateTableOptions::With(options) => options,
             options => return Err(Error::unsupported(format_args!("{options} for a view"))),
         };
@@ -78,6 +89,14 @@ impl Binder<'_> {
                 "security_barrier" => parse_flag().map(|_| true)?,
                 "security_invoker" => parse_flag()? == Value::Boolean(false),
                 "check_option" => false,
+                "column_counts" => {
+                    column_counts = serde_json::from_str(&text).map_err(|error| {
+                        Error::invalid_parameter(format!(
+                            "invalid view option column_counts: {error}"
+                        ))
+                    })?;
+                    true
+                }
                 _ => {
                     return Err(Error::invalid_parameter(format!(
                         "unrecognized view option \"{name}\""
@@ -86,7 +105,7 @@ impl Binder<'_> {
             };
             reject_features(&[(!is_supported, &format!("the view option {name}"))])?;
         }
-        Ok(())
+        Ok(column_counts)
     }
 
     /// Views that read the view `name` rely on its columns, so a replacement may only add some.

@@ -35,7 +35,8 @@ struct Victim {
 }
 
 /// Returns the largest table of the oldest restore point, or else of a transaction's snapshot.
-fn find_victim(copies: &[Arc<LocalCopy>]) -> Option<Victim> {
+/// The rows in a version's file count only if the disk `is_full`.
+fn find_victim(copies: &[Arc<LocalCopy>], is_full: bool) -> Option<Victim> {
     let mut victims = Vec::new();
     for copy in copies {
         let state = copy.read_state();
@@ -52,7 +53,7 @@ fn find_victim(copies: &[Arc<LocalCopy>]) -> Option<Victim> {
                     inline_parts.map(|stored| count_stored_bytes(&stored.part) as u64);
                 let file_bytes = version.file.map_or(0, |file| file.byte_count);
                 let inline_bytes = inline_bytes.sum::<u64>().min(file_bytes);
-                if segment_bytes > 0 || inline_bytes >= MIN_INLINE_BYTES {
+                if segment_bytes > 0 || is_full && inline_bytes >= MIN_INLINE_BYTES {
                     victims.push(Victim {
                         copy: copy.clone(),
                         id,
@@ -71,12 +72,17 @@ fn find_victim(copies: &[Arc<LocalCopy>]) -> Option<Victim> {
 }
 
 pub(crate) fn has_evictable_rows(copies: &[Arc<LocalCopy>]) -> bool {
-    find_victim(copies).is_some()
+    find_victim(copies, true).is_some()
 }
 
 /// Frees the space of one table of one version, if any takes some. Returns whether it did.
-pub(crate) async fn evict_retained_rows(context: &Context, copies: &[Arc<LocalCopy>]) -> bool {
-    let Some(Victim { copy, id, table, byte_count, has_own_segments, .. }) = find_victim(copies)
+pub(crate) async fn evict_retained_rows(
+    context: &Context,
+    copies: &[Arc<LocalCopy>],
+    is_full: bool,
+) -> bool {
+    let Some(Victim { copy, id, table, byte_count, has_own_segments, .. }) =
+        find_victim(copies, is_full)
     else {
         return false;
     };

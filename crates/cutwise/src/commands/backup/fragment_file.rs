@@ -1,11 +1,11 @@
-//! `cutwise backup` and `cutwise restore`.
+//! The backup of one fragment in one file.
 //!
-//! A backup is one Zstandard frame with a checksum. It holds a line of JSON that describes the
+//! It is one Zstandard frame with a checksum. It holds a line of JSON that describes the
 //! fragment, followed by the rows as binary `COPY` data.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
@@ -18,40 +18,12 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::client::{ConnectionArguments, commit_transaction};
-use crate::process::run_async;
+use super::{BackupArguments, RestoreArguments};
+use crate::client::commit_transaction;
 use crate::table_definition::{CopyColumns, describe_column, fetch_columns, fetch_homes};
 
 const FORMAT_VERSION: u32 = 1;
 const MAX_HEADER_BYTES: u64 = 1 << 20;
-
-#[derive(clap::Args)]
-pub struct BackupArguments {
-    #[command(flatten)]
-    connection: ConnectionArguments,
-    /// The table to save.
-    #[arg(long, value_name = "NAME")]
-    table: String,
-    /// The fragment's home. While it is down, its replica is read [default: the connected node].
-    #[arg(long, value_name = "ID")]
-    node: Option<String>,
-    /// The file to create.
-    file: PathBuf,
-}
-
-#[derive(clap::Args)]
-pub struct RestoreArguments {
-    #[command(flatten)]
-    connection: ConnectionArguments,
-    /// The table to restore into [default: the one that was saved].
-    #[arg(long, value_name = "NAME")]
-    table: Option<String>,
-    /// Keep the fragment's rows. Required for the backup of another node.
-    #[arg(long)]
-    append: bool,
-    /// The output of `cutwise backup`.
-    file: PathBuf,
-}
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -62,28 +34,23 @@ struct Header {
     columns: Vec<(String, String)>,
 }
 
-pub fn run_backup(arguments: BackupArguments) -> Result<()> {
-    run_async(async {
-        let client = arguments.connection.connect_globally().await?;
-        let (header, columns) = describe_fragment(&client, arguments.table, arguments.node).await?;
-        let path = arguments.file.display();
-        write_backup(&client, &header, columns, &arguments.file)
-            .await
-            .with_context(|| path.to_string())?;
-        println!("saved {} on {} to {path}", header.table, header.node);
-        Ok(())
-    })
+pub async fn save_fragment(arguments: &BackupArguments, table: &str) -> Result<()> {
+    let client = arguments.connection.connect_globally().await?;
+    let (header, columns) =
+        describe_fragment(&client, table.to_owned(), arguments.node.clone()).await?;
+    let path = arguments.path.display();
+    write_backup(&client, &header, columns, &arguments.path)
+        .await
+        .with_context(|| path.to_string())?;
+    println!("saved {} on {} to {path}", header.table, header.node);
+    Ok(())
 }
 
-pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    run_async(async {
-        let client = arguments.connection.connect_globally().await?;
-        let row_count = restore_backup(&client, &arguments)
-            .await
-            .with_context(|| arguments.file.display().to_string())?;
-        println!("restored {row_count} rows");
-        Ok(())
-    })
+pub async fn restore_fragment(arguments: &RestoreArguments) -> Result<()> {
+    let client = arguments.connection.connect_globally().await?;
+    let row_count = restore_backup(&client, arguments).await;
+    println!("restored {} rows", row_count.with_context(|| arguments.path.display().to_string())?);
+    Ok(())
 }
 
 async fn describe_fragment(
@@ -167,26 +134,28 @@ async fn check_replacement(client: &Client, node: &str, path: &Path) -> Result<(
 
 /// Runs in one transaction, which commits only after the checksum has been verified.
 async fn restore_backup(client: &Client, arguments: &RestoreArguments) -> Result<u64> {
-    let mut reader = BufReader::new(zstd::Decoder::new(File::open(&arguments.file)?)?);
+    let mut reader = BufReader::new(zstd::Decoder::new(File::open(&arguments.path)?)?);
     let saved = read_header(&mut reader).context("not a cutwise backup")?;
     ensure!(saved.version == FORMAT_VERSION, "backup format {} is not supported", saved.version);
-    let (target, _) =
-        describe_fragment(client, arguments.table.clone().unwrap_or(saved.table.clone()), None)
-            .await?;
+    let (target, _) = describe_fragment(
+        client,
+        arguments.table.clone().unwrap_or(saved.table.clone()),
+        arguments.node.clone(),
+    )
+    .await?;
     let copied = CopyColumns { table: &target.table, columns: &saved.columns };
     copied.check_types(client).await?;
     let table = quote_identifier(&target.table);
-    client.batch_execute("BEGIN").await?;
+    let home = quote_literal(&target.node);
+    client.batch_execute(&format!("BEGIN; SET LOCAL cutwise.home = {home}")).await?;
     if !arguments.append {
         ensure!(
             saved.node == target.node,
-            "the backup is of node {}, not {}; connect to that node, or pass --append",
+            "the backup is of node {}, not {}; connect to that node, or pass --node or --append",
             saved.node,
             target.node
         );
-        client
-            .batch_execute(&format!("DELETE FROM {table} WHERE cutwise_node = current_node()"))
-            .await?;
+        client.batch_execute(&format!("DELETE FROM {table} WHERE cutwise_node = {home}")).await?;
     }
     let mut sink = pin!(client.copy_in(&copied.format_copy_statement()).await?);
     while let chunk @ [_, ..] = reader.fill_buf()? {
