@@ -14,7 +14,7 @@ use crate::aggregate::{
     Aggregation, Aggregator, create_count_filter, stream_aggregate, stream_first_groups,
 };
 use crate::collector::collect_rows;
-use crate::join::{stream_cyclic_join, stream_join};
+use crate::join::{reduce_periods, stream_cyclic_join, stream_join};
 use crate::relation::get_column_ids;
 use crate::runtime_filter::{KeySelection, RuntimeFilter, find_source_column, translate_filters};
 use crate::scan::ScanPipeline;
@@ -23,7 +23,7 @@ use crate::stream::{
     Flow, Input, Sink, emit_batch, emit_chunks, evaluate_in_slices, slice_stream, try_continue,
 };
 use crate::unnest::stream_unnest;
-use crate::window::{Selection, stream_window};
+use crate::window::{Selection, drop_unread_columns, stream_window};
 use crate::{LocalContext, Relation, RowSet};
 
 /// Runs a subtree without `Exchange`, `Lookup` or `Marginals`, whose root is active on the rank.
@@ -162,10 +162,22 @@ fn run_operator(
     {
         return pipeline.stream(context, filters, sink);
     }
-    if matches!(inputs, [Input::Plan(_)])
-        && let Some((window, selection)) = Selection::find_window(plan)
-    {
-        return stream_window(window, Input::Plan(&window.input), Some(&selection), context, sink);
+    if matches!(inputs, [Input::Plan(_)]) {
+        if let Some((window, selection)) = Selection::find_window(plan) {
+            return stream_window(
+                window,
+                Input::Plan(&window.input),
+                Some(&selection),
+                context,
+                sink,
+            );
+        }
+        if let Some(plan) = drop_unread_columns(plan) {
+            return run_operator(&plan, &list_inputs(&plan), context, filters, sink);
+        }
+        if let Some((plan, context)) = reduce_periods(plan, context)? {
+            return run_operator(&plan, &list_inputs(&plan), &context, filters, sink);
+        }
     }
     match plan {
         Plan::Values { fields, rows } => emit_batch(Batch::from_rows(fields.len(), rows), sink),

@@ -14,7 +14,7 @@ use cutwise_types::{Batch, DataType, Result, TableId};
 
 use crate::aggregate::{Aggregation, Aggregator, create_partial_call, is_percentile};
 use crate::execute::stream_unprofiled;
-use crate::scan::ScanPipeline;
+use crate::scan::{ScanPipeline, list_range_predicates};
 use crate::stream::{Flow, Sink};
 use crate::{LocalContext, Reservation};
 
@@ -155,30 +155,14 @@ impl Slicer<'_> {
     fn slice_by_time(self, aggregate: &Aggregate) -> Option<Vec<Slice>> {
         let pipeline = ScanPipeline::from_plan(&aggregate.input, self.context)?;
         let ranges = self.divide_parts(&pipeline, TIME_SLICES_PER_THREAD)?;
-        let (key, bounds) = aggregate.group_by.iter().find_map(|(_, key)| {
-            let maxima = ranges.iter().map(|parts| pipeline.find_greatest_value(key, parts));
-            let mut bounds = Vec::from_iter(maxima.flatten());
-            bounds.dedup_by(|later, earlier| later.compare(earlier).is_le());
-            bounds.pop();
-            (2 * bounds.len() >= ranges.len()).then_some((key, bounds))
+        let predicates = aggregate.group_by.iter().find_map(|(_, key)| {
+            list_range_predicates(
+                key,
+                ranges.iter().map(|parts| pipeline.find_greatest_value(key, parts)).collect(),
+            )
         })?;
-        let compare = |function, index: usize| {
-            let bound = Expr::literal(bounds.get(index)?.clone(), key.get_type().clone());
-            Some(Expr::predicate(function, vec![key.clone(), bound]))
-        };
-        let ranges = (0..=bounds.len()).map(|index| {
-            let tests = [
-                compare(Function::Greater, index.wrapping_sub(1)),
-                compare(Function::LessOrEqual, index),
-            ];
-            Expr::join_conjuncts(tests.into_iter().flatten())
-        });
-        let null_test = Expr::predicate(Function::IsNull, vec![key.clone()]);
         Some(
-            ranges
-                .chain([null_test])
-                .map(|predicate| restrict_groups(aggregate, predicate))
-                .collect(),
+            predicates.into_iter().map(|predicate| restrict_groups(aggregate, predicate)).collect(),
         )
     }
 

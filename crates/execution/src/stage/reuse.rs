@@ -26,7 +26,7 @@ pub(super) const MIN_ROW_COUNT: u64 = 100_000;
 /// An output is kept if computing it took `MIN_CPU_TIME`, and `INPUT_ROW_TIME` for each input row:
 /// about ten times as long as naming that row.
 const MIN_CPU_TIME: Duration = Duration::from_millis(10);
-const INPUT_ROW_TIME: Duration = Duration::from_nanos(500);
+const INPUT_ROW_TIME: Duration = Duration::from_nanos(2500);
 /// An output that took `MIN_BRIEF_CPU_TIME` is kept for the queries that other coordinators send at once.
 const MIN_BRIEF_CPU_TIME: Duration = Duration::from_micros(1500);
 const BRIEF_RETENTION: Duration = Duration::from_secs(2);

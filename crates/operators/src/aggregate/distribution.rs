@@ -128,6 +128,7 @@ impl GroupFold for PercentileFold {
         (self.total_weight, self.passed_weight, self.last_value) = (total_weight, 0, Value::Null);
         let positions = self.compute_positions()?;
         self.neighbours.resize(2 * positions.len(), Value::Null);
+        self.targets.clear();
         let bounds = positions.into_iter().flat_map(|position| [position, position.map(f64::ceil)]);
         self.targets.extend(bounds.enumerate().filter_map(|(index, position)| {
             Some(((position? as u64).min(total_weight - 1), index))

@@ -1,6 +1,7 @@
 //! Hash aggregation. No result depends on the order or the chunking of the input.
 
 mod aggregator;
+mod buckets;
 mod bypass;
 mod count;
 mod distribution;
@@ -20,6 +21,7 @@ mod sum_evaluator;
 mod words;
 
 pub(crate) use aggregator::Aggregator;
+pub(crate) use buckets::{HISTOGRAM_BYTES, Histograms};
 use bypass::Bypass;
 pub(crate) use count::build_counts;
 use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Ranking};

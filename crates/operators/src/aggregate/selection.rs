@@ -165,23 +165,10 @@ impl<'a, T: Key> ValueBuffer<'a, T> {
             keys.truncate(
                 keys.len() - ((end as usize).next_multiple_of(T::PAGE_LENGTH) - end as usize),
             );
-            let key_count = keys.len();
-            let get_rank = |position: u64| match is_descending {
-                true => key_count - 1 - position as usize,
-                false => position as usize,
-            };
-            let mut ranks = Vec::new();
-            for fold in folds.iter_mut() {
-                ranks.extend(fold.list_positions(key_count as u64)?.map(get_rank));
-            }
-            ranks.sort_unstable();
-            ranks.dedup();
+            let ranks = list_ranks(folds, is_descending, keys.len())?;
             let values = self.select_values(&mut keys, &ranks);
-            for (fold, results) in folds.iter_mut().zip(&mut results) {
-                results[group] = fold.finish_with_values(|position| {
-                    values.get_value(ranks.partition_point(|&rank| rank < get_rank(position)))
-                })?;
-            }
+            let results = results.iter_mut().map(|results| &mut results[group]);
+            finish_folds(folds, is_descending, keys.len(), (&ranks, &values), results)?;
         }
         Ok(Some(results.into_iter().map(Column::from_values).collect()))
     }
@@ -235,6 +222,45 @@ impl<'a, T: Key> ValueBuffer<'a, T> {
     }
 }
 
+/// Starts a group of `value_count` values, and returns the ascending ranks that `folds` need.
+pub(super) fn list_ranks(
+    folds: &mut [PercentileFold],
+    is_descending: bool,
+    value_count: usize,
+) -> Result<Vec<usize>> {
+    let mut ranks = Vec::new();
+    for fold in folds {
+        let positions = fold.list_positions(value_count as u64)?;
+        ranks.extend(positions.map(|position| get_rank(position, is_descending, value_count)));
+    }
+    ranks.sort_unstable();
+    ranks.dedup();
+    Ok(ranks)
+}
+
+/// Sets each fold's entry of `results`, given the `values` at the `ranks` of [`list_ranks`].
+pub(super) fn finish_folds<'r>(
+    folds: &mut [PercentileFold],
+    is_descending: bool,
+    value_count: usize,
+    (ranks, values): (&[usize], &Column),
+    results: impl Iterator<Item = &'r mut Value>,
+) -> Result<()> {
+    for (fold, result) in folds.iter_mut().zip(results) {
+        *result = fold.finish_with_values(|position| {
+            values.get_value(
+                ranks
+                    .partition_point(|&rank| rank < get_rank(position, is_descending, value_count)),
+            )
+        })?;
+    }
+    Ok(())
+}
+
+fn get_rank(position: u64, is_descending: bool, value_count: usize) -> usize {
+    if is_descending { value_count - 1 - position as usize } else { position as usize }
+}
+
 /// Returns integers in the order of `values`, or `None` unless `mapping` represents them all.
 fn encode_values(mapping: IntegerMapping, values: &Column) -> Option<Vec<i64>> {
     match (mapping, &values.data) {
@@ -255,7 +281,12 @@ fn flip_negative_bits(bits: i64) -> i64 {
 }
 
 /// Appends the keys with the ascending `ranks` to `output`. The least key has `first_rank`.
-fn select_keys<T: Key>(keys: &mut [T], first_rank: usize, ranks: &[usize], output: &mut Vec<T>) {
+pub(super) fn select_keys<T: Key>(
+    keys: &mut [T],
+    first_rank: usize,
+    ranks: &[usize],
+    output: &mut Vec<T>,
+) {
     let middle = ranks.len().saturating_sub(1) / 2;
     match *ranks {
         [] => {}

@@ -7,7 +7,7 @@
 use std::mem::MaybeUninit;
 use std::ops::{Deref, DerefMut, Range};
 
-use cutwise_types::simd::{fold_slice, run_vectorized};
+use cutwise_types::simd::{fold_slice, map_indexed, prefetch_value, run_vectorized};
 
 use super::limbs::Factors;
 use crate::relation::find_long_runs;
@@ -24,6 +24,8 @@ const MAX_PASS_WIDTH: usize = 4;
 /// this many copies of its words, which the rows use in turn.
 const LANE_COUNT: usize = 4;
 const MIN_ROWS_PER_LANE: usize = 16;
+/// The rows of a larger table are requested before their update.
+const MAX_CACHED_BYTES: usize = 128 << 10;
 
 /// The addends of one word for consecutive rows.
 pub(super) type Block = [i64; BLOCK_LENGTH];
@@ -371,21 +373,32 @@ fn scatter_words<const WIDTH: usize>(
         move || {
             let last_group = groups.iter().fold(0, |last, &group| group.max(last)) as usize;
             assert!(last_group * stride + WIDTH <= values.len(), "group {last_group} has no words");
+            if size_of_val(values) > MAX_CACHED_BYTES {
+                // The transposition hides these loads.
+                groups.iter().for_each(|&group| prefetch_value(values, group as usize * stride));
+            }
             // With a row's addends side by side, one vector instruction adds them.
             let rows = &mut Aligned([MaybeUninit::<[i64; WIDTH]>::uninit(); BLOCK_LENGTH]).0;
             for (row, addends) in rows.iter_mut().enumerate() {
                 addends.write(std::array::from_fn(|word| blocks[word][row]));
             }
-            for (addends, &group) in rows.iter().zip(groups) {
-                let start = group as usize * stride;
-                // SAFETY: the first loop wrote all rows, and the assertion covers every group.
-                let (addends, totals) = unsafe {
-                    (addends.assume_init(), values.get_unchecked_mut(start..start + WIDTH))
-                };
-                let sums: [i64; WIDTH] =
-                    std::array::from_fn(|word| totals[word].wrapping_add(addends[word]));
-                totals.copy_from_slice(&sums);
-            }
+            map_indexed(
+                &groups[..groups.len().min(BLOCK_LENGTH)],
+                #[inline(always)]
+                |row, group| {
+                    let start = group * stride;
+                    // SAFETY: the first loop wrote all rows, and the assertion covers every group.
+                    let (addends, totals) = unsafe {
+                        (
+                            rows.get_unchecked(row).assume_init(),
+                            values.get_unchecked_mut(start..start + WIDTH),
+                        )
+                    };
+                    let sums: [i64; WIDTH] =
+                        std::array::from_fn(|word| totals[word].wrapping_add(addends[word]));
+                    totals.copy_from_slice(&sums);
+                },
+            );
         },
     );
 }

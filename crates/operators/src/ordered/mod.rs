@@ -120,6 +120,10 @@ impl<'a> StateMemory<'a> {
         Self { context, reservation: context.resources.memory.create_reservation() }
     }
 
+    pub fn into_reservation(self) -> Reservation {
+        self.reservation
+    }
+
     /// The second half of the reservation covers copies and the growth of vectors.
     pub fn reserve_state(&mut self, row_count: usize, byte_count: usize) -> Attempt<()> {
         require(row_count <= self.context.resources.limits.ordered_state_row_count)?;

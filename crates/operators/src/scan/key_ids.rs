@@ -7,10 +7,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use cutwise_expression::ColumnId;
-use cutwise_types::{Batch, ColumnData};
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_types::{Batch, Column, ColumnData, DataType};
 
-use super::key_encoder::{KEY_BYTES, KeyEncoder, StoredKey};
+use super::key_encoder::{FIRST_ENCODED_COLUMN, KEY_BYTES, KeyEncoder, StoredKey};
 use crate::{LocalContext, Reservation};
 
 /// Clones assign the same ids.
@@ -36,6 +36,15 @@ impl KeyIds {
     pub fn encode_keys(&self, mut rows: Batch, index: usize) -> Batch {
         rows.columns[index] = Arc::new(self.0.0.borrow_mut().encode_column(&rows.columns[index]));
         rows
+    }
+
+    /// The column in which a scan outputs the ids.
+    pub(super) fn create_scanned_column() -> Expr {
+        Expr::column(ColumnId(FIRST_ENCODED_COLUMN), DataType::BigInt)
+    }
+
+    pub(super) fn map_values(&self, values: &Column) -> Vec<u32> {
+        self.0.0.borrow_mut().map_values(values)
     }
 
     pub fn count_ids(&self) -> usize {

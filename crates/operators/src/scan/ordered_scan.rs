@@ -9,9 +9,8 @@ use std::mem::replace;
 
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{BLOCK_ROW_COUNT, DistinctSketch, Part, PartRows, Zone};
-use cutwise_types::{Batch, DataType, Result};
+use cutwise_types::{Batch, Result};
 
-use super::key_encoder::FIRST_ENCODED_COLUMN;
 use super::key_lookup::KeyLookup;
 use super::part_scanner::{OpenPart, PartScan, ScanState, get_segment};
 use super::{KeyIds, ScanPipeline, list_columns};
@@ -28,10 +27,10 @@ const SAMPLE_BLOCK_COUNT: usize = 128;
 const PROGRESS_ROW_COUNT: usize = 16 * BLOCK_ROW_COUNT;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Block {
+pub(super) struct Block {
     /// Both are `i64::MAX` if all times are NULL.
-    min_time: i64,
-    max_time: i64,
+    pub min_time: i64,
+    pub max_time: i64,
     part_index: usize,
     index: usize,
     row_count: usize,
@@ -60,40 +59,20 @@ impl<'a> ScanPipeline<'a> {
             let stored_key = key.as_ref().and_then(|key| outputs[key.index].1.as_column());
             let stored_key = stored_key.filter(|&id| id != super::ROW_ID_COLUMN).and_then(|id| {
                 let EncodedKey { index, ids } = key.take()?;
-                outputs[index].1 = Expr::column(ColumnId(FIRST_ENCODED_COLUMN), DataType::BigInt);
+                outputs[index].1 = KeyIds::create_scanned_column();
                 Some((id, ids))
             });
-            let scan = PartScan {
-                conjuncts: &Vec::from_iter(&conjuncts),
-                filters: &filters,
-                columns: &[],
-                context,
-            };
-            let mut blocks =
-                list_blocks(&scan, parts, time, &mut |part, conjuncts| match get_segment(part) {
-                    Some(segment) => KeyLookup::new(segment, conjuncts, &filters).list_blocks(),
-                    None => (0..count_blocks(part)).collect(),
-                })?;
-            let row_count: usize = parts.iter().map(Part::row_count).sum();
-            context.report_progress(
-                row_count - blocks.iter().map(|block| block.row_count).sum::<usize>(),
-            );
-            blocks.reverse();
             let columns = list_columns(outputs.iter().map(|(_, expr)| expr));
-            let time_index = columns.partition_point(|&id| id < time);
-            let scan = OrderedScan {
+            let source =
+                BlockSource::new(parts, conjuncts, filters, columns.clone(), stored_key, context);
+            let mut blocks = source.list_blocks(time)?;
+            blocks.reverse();
+            let merger = RunMerger::new(
+                columns.partition_point(|&id| id < time),
+                prefers_whole_times,
                 context,
-                parts,
-                conjuncts,
-                filters,
-                columns: columns.clone(),
-                blocks,
-                state: ScanState::new(&[]),
-                open_parts: BTreeMap::new(),
-                unreported_row_count: 0,
-                stored_key,
-                merger: RunMerger::new(time_index, prefers_whole_times, context),
-            };
+            );
+            let scan = OrderedScan { source, blocks, merger };
             Ok(encode_rows(project_rows(Box::new(scan), outputs, columns, context), key))
         }))
     }
@@ -193,32 +172,81 @@ fn summarize_order(scan: &PartScan<'_>, parts: &[Part], time: ColumnId) -> Resul
     Ok(summary)
 }
 
-struct OrderedScan<'a> {
+/// Reads the blocks of several parts in any order.
+pub(super) struct BlockSource<'a> {
     context: &'a LocalContext,
     parts: &'a [Part],
     conjuncts: Vec<Expr>,
-    filters: Vec<RuntimeFilter>,
+    /// Must not change once a block has been read.
+    pub filters: Vec<RuntimeFilter>,
     columns: Vec<ColumnId>,
-    /// The unread blocks, of which the last is the next.
-    blocks: Vec<Block>,
     state: ScanState<'static>,
     /// For the last few parts that were read.
     open_parts: BTreeMap<usize, OpenPart<'a>>,
     unreported_row_count: usize,
     /// The column that is read as ids.
     stored_key: Option<(ColumnId, KeyIds)>,
+}
+
+struct OrderedScan<'a> {
+    source: BlockSource<'a>,
+    /// The unread blocks, of which the last is the next.
+    blocks: Vec<Block>,
     merger: RunMerger<'a>,
 }
 
-impl OrderedScan<'_> {
-    /// Adds the selected rows of `block` to the merger, and returns their number.
-    fn read_block(&mut self, block: Block) -> Attempt<usize> {
-        const MAX_OPEN_PART_COUNT: usize = 4;
-        self.context.check_cancellation()?;
+impl<'a> BlockSource<'a> {
+    pub fn new(
+        parts: &'a [Part],
+        conjuncts: Vec<Expr>,
+        filters: Vec<RuntimeFilter>,
+        columns: Vec<ColumnId>,
+        stored_key: Option<(ColumnId, KeyIds)>,
+        context: &'a LocalContext,
+    ) -> Self {
+        let (state, open_parts) = (ScanState::new(&[]), BTreeMap::new());
+        Self {
+            context,
+            parts,
+            conjuncts,
+            filters,
+            columns,
+            state,
+            open_parts,
+            unreported_row_count: 0,
+            stored_key,
+        }
+    }
+
+    /// Returns the blocks that may have a selected row, in the order of their least `time`. The others
+    /// count as progress.
+    pub fn list_blocks(&self, time: ColumnId) -> Result<Vec<Block>> {
+        let (Self { context, parts, filters, .. }, conjuncts) =
+            (self, &Vec::from_iter(&self.conjuncts));
+        let scan = PartScan { conjuncts, filters, columns: &[], context };
+        let blocks =
+            list_blocks(&scan, parts, time, &mut |part, conjuncts| match get_segment(part) {
+                Some(segment) => KeyLookup::new(segment, conjuncts, filters).list_blocks(),
+                None => (0..count_blocks(part)).collect(),
+            })?;
+        let row_count: usize = parts.iter().map(Part::row_count).sum();
+        context
+            .report_progress(row_count - blocks.iter().map(|block| block.row_count).sum::<usize>());
+        Ok(blocks)
+    }
+
+    pub fn report_progress(&mut self, block: Block) {
         self.unreported_row_count += block.row_count;
         if self.unreported_row_count >= PROGRESS_ROW_COUNT {
             self.context.report_progress(std::mem::take(&mut self.unreported_row_count));
         }
+    }
+
+    /// Returns the selected rows of `block`, if it has any.
+    pub fn read_block(&mut self, block: Block) -> Result<Option<Batch>> {
+        const MAX_OPEN_PART_COUNT: usize = 4;
+        self.context.check_cancellation()?;
+        self.report_progress(block);
         let mut open_part = self
             .open_parts
             .remove(&block.part_index)
@@ -235,12 +263,13 @@ impl OrderedScan<'_> {
         let rows = scan.read_block(&mut open_part, block.index, &mut state)?;
         self.state = state.replace_encoders(&[]);
         if self.open_parts.len() == MAX_OPEN_PART_COUNT {
-            self.open_parts.pop_first();
+            let distances =
+                self.open_parts.keys().map(|&index| (index.abs_diff(block.part_index), index));
+            let farthest = distances.max().unwrap_or_default().1;
+            self.open_parts.remove(&farthest);
         }
         self.open_parts.insert(block.part_index, open_part);
-        let row_count = rows.as_ref().map_or(0, |rows| rows.row_count);
-        let is_sorted = block.min_time == block.max_time;
-        rows.map_or(Ok(()), |rows| self.merger.add_rows(rows, is_sorted)).map(|()| row_count)
+        Ok(rows)
     }
 }
 
@@ -252,12 +281,15 @@ impl Cursor for OrderedScan<'_> {
             }
             let block_count = self.merger.count_runs() / RUNS_PER_MERGED_BLOCK;
             let min_row_count =
-                self.context.resources.limits.batch_row_count.min(BLOCK_ROW_COUNT / 2);
+                self.source.context.resources.limits.batch_row_count.min(BLOCK_ROW_COUNT / 2);
             let (mut row_count, mut last_min_time) = (0, i64::MAX);
             while row_count < min_row_count + block_count * BLOCK_ROW_COUNT
                 && let Some(block) = self.blocks.pop()
             {
-                row_count += self.read_block(block)?;
+                if let Some(rows) = self.source.read_block(block)? {
+                    row_count += rows.row_count;
+                    self.merger.add_rows(rows, block.min_time == block.max_time)?;
+                }
                 last_min_time = block.min_time;
             }
             match self.blocks.last() {

@@ -21,18 +21,18 @@ use cutwise_segment::{
 use cutwise_types::{DataType, Error, Result};
 
 use super::cache::{Partial, PartialDefinition, PartialKey};
-use super::coded::{CodedAggregator, CodedPlan, aggregate_codes};
+use super::coded::{CodedAggregator, CodedPlan, aggregate_codes, select_percentiles};
 use super::grouped_scan::GroupedScan;
 use super::key_lookup::KeyLookup;
 use super::part_scanner::{PartScan, get_segment};
 use super::pruning::find_monotone_source;
-use super::summaries::aggregate_summaries;
+use super::summaries::{aggregate_summaries, divide_buckets};
 use super::{ScanPipeline, list_columns};
 use crate::LocalContext;
 use crate::aggregate::{Aggregation, Aggregator, aggregate_rows, create_partial_call};
 use crate::collector::collect_rows;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
-use crate::stream::{Flow, Sink, emit_batch};
+use crate::stream::{Flow, Sink, emit_batch, try_continue};
 
 /// Columns are added to the keys only while this many rows per group are expected to remain.
 const MIN_ROWS_PER_EXTENDED_GROUP: usize = 24;
@@ -61,10 +61,36 @@ pub(crate) fn aggregate_pipeline(
         context,
     };
     let parts = pipeline.get_parts(context)?;
-    match aggregate_summaries(&scan, &aggregation, parts, sink)? {
-        Some(flow) => Ok(flow),
-        None => aggregate_with_cache(&scan, &aggregation, is_optional, parts, sink),
+    let Some(percentiles) = select_percentiles(&scan, &aggregation, parts)? else {
+        return aggregate_scan(&scan, &aggregation, is_optional, parts, sink);
+    };
+    let mut others = aggregation.clone();
+    others.calls.retain(AggregateCall::is_mergeable);
+    percentiles.stream_groups(&aggregation, sink, |sink: &mut Sink<'_>| {
+        aggregate_scan(&scan, &others, false, parts, sink)
+    })
+}
+
+fn aggregate_scan(
+    scan: &PartScan<'_>,
+    aggregation: &Aggregation,
+    is_optional: bool,
+    parts: &[Part],
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    for range in
+        divide_buckets(scan, aggregation, parts).unwrap_or_else(|| vec![Expr::boolean(true)])
+    {
+        let range = range.split_conjuncts();
+        let conjuncts =
+            scan.conjuncts.iter().copied().chain(range.iter().filter(|test| !test.is_true()));
+        let scan = PartScan { conjuncts: &conjuncts.collect::<Vec<_>>(), ..*scan };
+        try_continue!(match aggregate_summaries(&scan, aggregation, parts, sink)? {
+            Some(flow) => Ok(flow),
+            None => aggregate_with_cache(&scan, aggregation, is_optional, parts, sink),
+        });
     }
+    Ok(Flow::Continue(()))
 }
 
 pub(super) fn aggregate_with_cache(

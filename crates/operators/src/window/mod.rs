@@ -17,7 +17,7 @@ use cutwise_algebra::{Ranking, Window};
 use cutwise_types::{Column, ColumnData, Result, Value};
 use frame::Page;
 use rows::SortedRows;
-pub(crate) use selection::Selection;
+pub(crate) use selection::{Selection, drop_unread_columns, find_filtered_window};
 pub(crate) use streaming::{find_window_source, has_ordered_input};
 use top_rows::{RankLimit, stream_top_rows};
 

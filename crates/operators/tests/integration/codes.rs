@@ -1,6 +1,6 @@
 //! Aggregates on codes match the reference for each kind of digit, pass, time key and dimension.
 
-use cutwise_algebra::{AggregateCall, AggregateFunction, JoinKey, JoinKind, Plan};
+use cutwise_algebra::{AggregateCall, AggregateFunction, JoinKey, JoinKind, Plan, SortKey};
 use cutwise_expression::{ColumnId, DatetimeFunction, Expr, Field, Function};
 use cutwise_operators::LocalContext;
 use cutwise_types::{DataType, MICROSECONDS_PER_DAY, Numeric, TableId, Value, mix_bits};
@@ -162,6 +162,57 @@ fn generate_plan(generator: &mut Generator) -> Plan {
     }
     let (keys, calls) = ((100..).map(ColumnId).zip(keys), (200..).map(ColumnId).zip(calls));
     input.aggregate(keys.collect(), calls.collect())
+}
+
+/// Percentiles of one column or of its cast, beside any other calls.
+fn generate_percentiles(generator: &mut Generator) -> Plan {
+    use AggregateFunction::{PercentileCont, PercentileDisc};
+    let mut input = generator.generate_scan(TableId(0));
+    if generator.rng.random() {
+        input = generator.add_filters(input);
+    }
+    let (fields, rng) = (input.get_fields(), &mut generator.rng);
+    let mut value = fields[*[1, 3, 4, 5, 5].choose(rng).unwrap()].to_expr();
+    if rng.random() {
+        value = value.cast_to(DataType::Double);
+    }
+    let order_by =
+        vec![SortKey { is_descending: rng.random(), ..SortKey::ascending(value.clone()) }];
+    let (key_count, other_count) = (rng.random_range(0..3), rng.random_range(0..2));
+    let keys = Vec::from_iter(list_keys(&fields).sample(rng, key_count).cloned());
+    let mut calls = Vec::from_iter(list_calls(&fields).sample(rng, other_count).cloned());
+    for _ in 0..rng.random_range(1..4) {
+        let function = if *value.get_type() == DataType::Double && rng.random() {
+            PercentileCont
+        } else {
+            PercentileDisc
+        };
+        let fraction = Value::Float(*[0.0, 0.03, 0.5, 0.51, 0.9, 1.0].choose(rng).unwrap());
+        let call = AggregateCall::new(
+            function,
+            vec![Expr::literal(fraction, DataType::Double)],
+            value.get_type().clone(),
+        );
+        calls.push(AggregateCall { order_by: order_by.clone(), ..call });
+    }
+    calls.shuffle(rng);
+    input.aggregate(
+        (100..).map(ColumnId).zip(keys).collect(),
+        (200..).map(ColumnId).zip(calls).collect(),
+    )
+}
+
+#[test]
+fn percentiles_of_readings_match_the_reference() {
+    for seed in 0..40 {
+        let mut generator = Generator::new(seed / 3);
+        let contexts =
+            create_contexts(&mut generator, if seed % 10 == 2 { 9000 } else { 400 }, seed);
+        for _ in 0..5 {
+            check_plan(&generate_percentiles(&mut generator), &contexts, seed);
+        }
+        assert_eq!(contexts[0].resources.memory.get_used_bytes(), 0);
+    }
 }
 
 #[test]

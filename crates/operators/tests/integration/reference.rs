@@ -210,6 +210,17 @@ fn aggregate_rows(call: &AggregateCall, fields: &[Field], mut rows: Vec<Row>) ->
             let fraction = evaluate_constant(&call.arguments[0]).unwrap().as_float().unwrap();
             values[((fraction * values.len() as f64).ceil() as usize).max(1) - 1].clone()
         }
+        AggregateFunction::PercentileCont => {
+            let fraction = evaluate_constant(&call.arguments[0]).unwrap().as_float().unwrap();
+            let position = fraction * (values.len() - 1) as f64;
+            let [lower, upper] = [position, position.ceil()]
+                .map(|position| values[position as usize].as_float().unwrap());
+            Value::Float(if position.fract() == 0.0 {
+                lower
+            } else {
+                lower + position.fract() * (upper - lower)
+            })
+        }
         AggregateFunction::Mode => {
             let runs = values.chunk_by(|left, right| left.compare(right).is_eq());
             runs.rev().max_by_key(|run| run.len()).unwrap()[0].clone()

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use cutwise_algebra::{
     AggregateCall, AggregateFunction, JoinKey, JoinKind, Plan, Scan, ScanColumn,
 };
-use cutwise_expression::{ColumnId, Expr, Field, Function};
+use cutwise_expression::{ColumnId, DatetimeFunction, Expr, Field, Function};
 use cutwise_operators::{LocalContext, NodeResources, execute_local};
 use cutwise_segment::{Part, PartRows, Segment, Summary, TableSnapshot};
 use cutwise_types::{
-    Batch, ColumnSchema, DataType, NodeId, NodeSet, TableId, TableSchema, Value, mix_bits,
+    Batch, ColumnSchema, DataType, Interval, NodeId, NodeSet, TableId, TableSchema, Value, mix_bits,
 };
 
 use crate::get_sorted_rows;
@@ -177,6 +177,78 @@ fn sums_of_any_floats_are_exact_with_deleted_rows_and_spilling() {
             .map(|context| get_sorted_rows(&plan, &context));
         assert_eq!(format!("{actual:?}"), format!("{expected:?}"), "distribution {index}");
     }
+}
+
+#[test]
+fn ranges_of_days_have_each_group_once_with_late_deleted_and_null_rows() {
+    let create_row = |row: i64| {
+        let hash = mix_bits(row as u64);
+        let delay = if hash.is_multiple_of(97) { (hash >> 40) as i64 % 30_000 } else { 0 };
+        let time = if hash.is_multiple_of(5003) {
+            Value::Null
+        } else {
+            Value::Integer((row - delay) * (DAY / ROWS_PER_DAY))
+        };
+        vec![time, Value::Integer((hash % 100) as i64), Value::Float((hash >> 50) as f64)]
+    };
+    let segments = Vec::from_iter((0..6).map(|index| {
+        let mut rows = Vec::from_iter((index * 35_000..(index + 1) * 35_000).map(create_row));
+        rows.sort_by(|left, right| left[0].compare(&right[0]));
+        Segment::encode(&Batch::from_rows(3, &rows))
+    }));
+    let Plan::Aggregate(mut aggregate) = create_plan(i64::MIN) else { unreachable!() };
+    let day = Expr::call(
+        Function::Datetime(DatetimeFunction::DateTrunc),
+        vec![Expr::text("day"), get_column(0)],
+        DataType::Timestamp,
+    );
+    let shifted_time = Expr::call(
+        Function::Add,
+        vec![
+            get_column(0),
+            Expr::literal(Value::Interval(Interval::from_length(DAY, true)), DataType::Interval),
+        ],
+        DataType::Timestamp,
+    );
+    let known_voltage = Expr::call(
+        Function::Coalesce,
+        vec![get_column(2), Expr::literal(Value::Float(-1.0), DataType::Double)],
+        DataType::Double,
+    );
+    aggregate.input = aggregate.input.list_children()[0].clone();
+    aggregate.group_by.push((ColumnId(20), day));
+    let create_minimum = |value: Expr| {
+        AggregateCall::new(AggregateFunction::Min, vec![value.clone()], value.get_type().clone())
+    };
+    aggregate
+        .calls
+        .extend((21..).map(ColumnId).zip([shifted_time, known_voltage].map(create_minimum)));
+    let plan = Plan::Aggregate(aggregate);
+    let [actual, expected] = [true, false].map(|has_summaries| {
+        let (mut context, mut snapshot) = (crate::create_context(), TableSnapshot::default());
+        for bytes in &segments {
+            let segment = open_segment(bytes);
+            assert!(!has_summaries || attach_summary(&segment, encode_summary(&segment)));
+            let deleted =
+                Some(Arc::new([snapshot.parts.len() as u32 * 5000].into_iter().collect()));
+            snapshot.parts.push(Part {
+                first_row_id: snapshot.next_row_id(),
+                rows: PartRows::Segment(segment),
+                deleted,
+            });
+        }
+        let rows = PartRows::Memory(Batch::from_rows(
+            3,
+            &Vec::from_iter((0..210_000).step_by(999).map(create_row)),
+        ));
+        snapshot.parts.push(Part { first_row_id: snapshot.next_row_id(), rows, deleted: None });
+        context.tables.insert(TableId(0), Arc::new(snapshot));
+        if has_summaries {
+            context.resources.limits = context.resources.limits.force_spilling(200);
+        }
+        get_sorted_rows(&plan, &context)
+    });
+    assert!(actual == expected);
 }
 
 #[test]

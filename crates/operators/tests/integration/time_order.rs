@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use cutwise_algebra::{
     AggregateCall, AggregateFunction, ColumnAllocator, FrameBound, FrameUnit, JoinKey, JoinKind,
-    Plan, Scan, ScanColumn, SortKey, Window, WindowCall, WindowFrame, WindowFunction,
+    Plan, RelationId, Scan, ScanColumn, SortKey, Window, WindowCall, WindowFrame, WindowFunction,
 };
 use cutwise_expression::{ColumnId, DatetimeFunction, Expr, Field, Function};
-use cutwise_operators::{LocalContext, execute_local};
+use cutwise_operators::{LocalContext, OperatorKey, OperatorProfiler, execute_local};
 use cutwise_segment::{Part, PartRows, Segment, TableSnapshot};
 use cutwise_types::{
     Batch, DataType, Interval, NodeId, NodeSet, Numeric, SqlState, TableId, Value,
@@ -89,6 +89,10 @@ impl Generator {
                         .unwrap()
                         .clone(),
                 );
+            }
+            if rng.random_bool(unusual_share / 5.0) {
+                // A delay marks NULL with this word.
+                row[1] = Value::Integer(i64::MIN + 0x5d3a_91c7);
             }
             if rng.random_bool(unusual_share / 20.0) {
                 row[0] = Value::Integer(if rng.random() { i64::MIN } else { i64::MAX });
@@ -267,7 +271,8 @@ impl Generator {
     }
 
     fn generate_frame(&mut self, key: &SortKey, has_one_key: bool) -> WindowFrame {
-        let (first, length) = (self.rng.random_range(-4..3), self.rng.random_range(0..4));
+        let (first, length) =
+            (self.rng.random_range(-9..3), self.choose_item(&[0, 1, 2, 3, 6, 7, 8]));
         let (unit, mut bounds) = match self.rng.random_range(0..6) {
             0 => (FrameUnit::Range, [FrameBound::Unbounded, FrameBound::CurrentRow]),
             1 => (FrameUnit::Rows, [FrameBound::Unbounded, FrameBound::Offset(first)]),
@@ -385,6 +390,109 @@ impl Generator {
         )
     }
 
+    /// Filters `window` on its input and on its last result, and may aggregate some of its columns.
+    fn add_selection(&mut self, window: Plan) -> Plan {
+        let (columns, mut fields, mut plan) = (list_columns(&window), window.get_fields(), window);
+        for _ in 0..self.rng.random_range(1..4) {
+            let tested =
+                self.choose_item(&[&columns[1], &columns[2], &columns[columns.len() - 1]]).clone();
+            plan = plan.filter(match self.rng.random() {
+                true => self.generate_condition(&columns),
+                false => Expr::predicate(Function::IsNotNull, vec![tested]),
+            });
+        }
+        if self.rng.random() {
+            // SQL rounds an exact sum before anything groups by it.
+            let result = columns.last().cloned().map(|result| match result.get_type() {
+                DataType::ExactFloat => result.cast_to(DataType::Double),
+                _ => result,
+            });
+            let keys = self.generate_keys(&columns).into_iter().chain(result);
+            let keys = keys.map(|key| (self.allocator.allocate_id(), key)).collect();
+            return plan.aggregate(
+                keys,
+                vec![(self.allocator.allocate_id(), self.generate_aggregate_call(&columns))],
+            );
+        }
+        fields.retain(|_| self.rng.random_bool(0.7));
+        plan.select_fields(fields)
+    }
+
+    fn select_duplicates(&mut self, input: Plan) -> Plan {
+        let (Plan::Aggregate(mut aggregate), id) =
+            (self.add_aggregate(input), self.allocator.allocate_id())
+        else {
+            unreachable!()
+        };
+        aggregate.calls.push((id, AggregateCall::count_rows()));
+        let comparison = self.choose_item(&[Function::Greater, Function::Greater, Function::Equal]);
+        let operands =
+            vec![Expr::column(id, DataType::BigInt), Expr::bigint(self.rng.random_range(0..3))];
+        Plan::Aggregate(aggregate).filter(Expr::predicate(comparison, operands))
+    }
+
+    /// Joins `probes` with the periods from each row of `history` to its neighbour.
+    fn add_period_join(&mut self, probes: Plan, history: Plan) -> Plan {
+        use Function::{Greater, GreaterOrEqual, IsNull, Less, LessOrEqual};
+        use JoinKind::{Anti, Inner, Left, Semi};
+        let (probe_columns, columns) = (list_columns(&probes), list_columns(&history));
+        let (key_index, time) = (self.rng.random_range(1..3), columns[0].clone());
+        let order = SortKey {
+            expr: time.clone(),
+            is_descending: self.rng.random(),
+            nulls_first: self.rng.random(),
+        };
+        let function = self.choose_item(&[WindowFunction::Lag, WindowFunction::Lead]);
+        let mut comparisons =
+            [[Less, LessOrEqual], [Greater, GreaterOrEqual]].map(|pair| self.choose_item(&pair));
+        if (function == WindowFunction::Lag) != order.is_descending {
+            comparisons.reverse();
+        }
+        let neighbour = self.allocator.allocate_field(DataType::Timestamp);
+        let call = WindowCall {
+            arguments: vec![time.clone()],
+            data_type: DataType::Timestamp,
+            ..WindowCall::rank_rows(function)
+        };
+        let mut periods = Plan::Window(Box::new(Window {
+            input: history,
+            partition_by: vec![columns[key_index].clone()],
+            order_by: vec![order],
+            tie_breakers: Vec::new(),
+            calls: vec![(neighbour.id, call)],
+        }));
+        if self.rng.random() {
+            periods = periods.filter(self.generate_condition(&columns));
+        }
+        let bound = shift_time(probe_columns[0].clone(), self.rng.random_range(-1..2));
+        let mut end_tests =
+            vec![Expr::predicate(comparisons[1], vec![neighbour.to_expr(), bound.clone()])];
+        end_tests.extend(
+            self.rng.random_bool(0.9).then(|| Expr::predicate(IsNull, vec![neighbour.to_expr()])),
+        );
+        let residual = Expr::join_conjuncts([
+            Expr::predicate(comparisons[0], vec![time, bound]),
+            Expr::join_disjuncts(end_tests),
+        ]);
+        let mut sides = [(probes, &probe_columns[key_index]), (periods, &columns[key_index])];
+        sides.rotate_left(usize::from(self.rng.random_bool(0.3)));
+        let [(left, left_key), (right, right_key)] = sides;
+        let key = JoinKey {
+            left: left_key.clone(),
+            right: right_key.clone(),
+            nulls_equal: self.rng.random_bool(0.1),
+        };
+        let join = left.join(
+            self.choose_item(&[Inner, Inner, Left, Semi, Anti]),
+            right,
+            vec![key],
+            Some(residual),
+        );
+        let mut fields = join.get_fields();
+        fields.retain(|field| field.id != neighbour.id || self.rng.random_bool(0.1));
+        join.project(cutwise_algebra::pass_fields(fields))
+    }
+
     fn add_join(&mut self, left: Plan, right: Plan) -> Plan {
         use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
         use JoinKind::{Anti, Inner, Left, Mark, Semi, Single};
@@ -500,7 +608,12 @@ impl Generator {
         let depth = self.rng.random_range(0..3);
         let input = self.generate_input(depth);
         match self.rng.random_range(0..4 + u32::from(allows_joins) * 2) {
-            0 | 1 => self.add_window(input),
+            0 => self.add_window(input),
+            1 => {
+                let window = self.add_window(input);
+                self.add_selection(window)
+            }
+            2 if self.rng.random() => self.select_duplicates(input),
             2 => self.add_aggregate(input),
             3 => self.select_first_rows(input),
             _ => {
@@ -583,6 +696,43 @@ fn plans_over_many_small_parts_match_the_general_operators() {
 fn plans_over_parts_of_several_blocks_match_the_general_operators() {
     let count: usize = (0..3).map(|seed| check_seed(seed, 14_000, 9000, 5).len()).sum();
     assert!(count > 3, "the time order spared only {count} plans from spilling");
+}
+
+#[test]
+fn a_join_with_periods_needs_only_the_nearest_rows() {
+    let mut reduced_count = 0;
+    for seed in 0..200 {
+        let (mut generator, mut context) = (Generator::new(seed), create_context());
+        let (row_count, part_length) =
+            if seed % 40 == 0 { (14_000, 9000) } else { (240, 5 + seed as usize % 40) };
+        for table in 0..2 {
+            context
+                .tables
+                .insert(TableId(table), generator.generate_snapshot(row_count, part_length));
+        }
+        let probes = generator.generate_scan(1);
+        let order = list_columns(&probes).into_iter().cycle().skip(3).take(COLUMN_TYPES.len());
+        let probes =
+            probes.sort(order.map(SortKey::ascending).collect(), seed, Some(1 + seed % 12));
+        let history = generator.generate_input((seed % 3) as u32);
+        let plan = generator.add_period_join(probes, history);
+        check_plan(&plan, &context, &mut generator.rng, seed);
+        let profiler = Arc::new(OperatorProfiler::default());
+        context.profiler = Some(profiler.clone());
+        context.resources.limits = context.resources.limits.force_time_order(usize::MAX);
+        let _ = run_plan(&plan, &context);
+        let Plan::Project { input, .. } = &plan else { unreachable!() };
+        let Plan::Join(join) = &**input else { unreachable!() };
+        let probes = if matches!(join.left, Plan::Sort { .. }) { &join.left } else { &join.right };
+        // The reduction replaces the probes by a relation with this id.
+        let reference = OperatorKey::new(&Plan::Reference {
+            id: RelationId(1 << 30),
+            fields: probes.get_fields(),
+        });
+        reduced_count +=
+            usize::from(profiler.take_profiles().iter().any(|(key, _)| *key == reference));
+    }
+    assert!(reduced_count > 60, "only {reduced_count} joins read the nearest rows");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{BLOCK_ROW_COUNT, ColumnReader, Part, Segment};
 use cutwise_types::simd::{fold_slice, map_pairs, map_slice, take_indexes, test_any};
-use cutwise_types::{Batch, Result, find_set_indexes};
+use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
 use super::digit::{DROPPED, DigitSource, add_mapped};
 use super::domain::DomainReader;
@@ -34,6 +34,8 @@ const ROW_OFFSETS: [u32; BLOCK_ROW_COUNT] = {
     }
     offsets
 };
+
+type VisitCells<'a> = dyn FnMut(usize, &[u32], usize) -> Result<bool> + 'a;
 
 pub(in crate::scan) struct CodedAggregator<'a> {
     plan: &'a CodedPlan,
@@ -92,6 +94,24 @@ impl<'a> CodedAggregator<'a> {
 
     /// Returns the first row of `part` that was not added, because it needs the general operators.
     pub fn add_part(&mut self, part: &Part) -> Result<usize> {
+        self.visit_blocks(part, |aggregator, open, block_index, cells| {
+            aggregator.add_block(open, block_index, cells).map(|()| true)
+        })
+    }
+
+    /// As [`Self::add_part`], but passes each block's index, its cells and the number of all cells to
+    /// `visit` instead, until that returns false.
+    pub(super) fn visit_cells(&mut self, part: &Part, visit: &mut VisitCells<'_>) -> Result<usize> {
+        self.visit_blocks(part, |aggregator, _, block_index, cells| {
+            Ok(cells.is_empty() || visit(block_index, cells, aggregator.cell_count)?)
+        })
+    }
+
+    fn visit_blocks(
+        &mut self,
+        part: &Part,
+        mut visit: impl FnMut(&mut Self, &mut OpenSegment<'_>, usize, &[u32]) -> Result<bool>,
+    ) -> Result<usize> {
         let (plan, context) = (self.plan, self.context);
         let Some(segment) = get_segment(part) else { return Ok(0) };
         let conjuncts = &Vec::from_iter(plan.conjuncts.iter().map(|(conjunct, _)| conjunct));
@@ -108,10 +128,11 @@ impl<'a> CodedAggregator<'a> {
         let mut cells = Vec::new();
         for block_index in blocks {
             context.check_cancellation()?;
-            if !self.compute_cells(&mut open, block_index, &mut cells)? {
+            if !self.compute_cells(&mut open, block_index, &mut cells)?
+                || !visit(self, &mut open, block_index, &cells)?
+            {
                 return Ok(block_index * BLOCK_ROW_COUNT);
             }
-            self.add_block(&mut open, block_index, &cells)?;
         }
         context.report_progress(part.row_count());
         Ok(part.row_count())
@@ -366,8 +387,20 @@ impl<'a> CodedAggregator<'a> {
                 output.build_column(call, &row_counts, |pass, lane| read_lane(&cells, pass, lane));
             column.or_else(|| Some(Arc::new(general_results.next()?.take(&groups))))
         });
-        let (mut keys, mut remainders) = (Vec::new(), cells.clone());
-        for digit in &plan.key_digits {
+        let results = Batch::new(results.collect(), cells.len());
+        let results = evaluate_all(&plan.outputs, &list_positions(0..plan.calls.len()), &results)?;
+        let columns = self.build_keys(&cells).into_iter().chain(results.columns).collect();
+        // The lanes keep their pages, and the reservation covers the output.
+        let mut states = std::mem::take(&mut self.states);
+        states.iter_mut().for_each(|state| state.resize(0));
+        let old = std::mem::replace(self, Self { states, ..Self::new(plan, self.context) });
+        self.reservation = old.reservation;
+        Ok(Batch::new(columns, cells.len()))
+    }
+
+    pub(super) fn build_keys(&self, cells: &[u32]) -> Vec<Arc<Column>> {
+        let (mut keys, mut remainders) = (Vec::new(), cells.to_vec());
+        for digit in &self.plan.key_digits {
             let radix = digit.get_radix() as u32;
             // A quotient of 32-bit integers is exact in double precision, and that division is vectorized.
             let quotients = map_slice(&remainders, move |cell| {
@@ -379,21 +412,13 @@ impl<'a> CodedAggregator<'a> {
             keys.extend(digit.indexes.iter().copied().zip(digit.values.take(&ids).columns));
             remainders = quotients;
         }
-        if let Some((times, (indexes, _))) = self.times.as_ref().zip(plan.time_keys.as_ref()) {
+        if let Some((times, (indexes, _))) = self.times.as_ref().zip(self.plan.time_keys.as_ref()) {
             keys.extend(
                 indexes.iter().copied().zip(times.table.build_keys().take(&remainders).columns),
             );
         }
         keys.sort_by_key(|(index, _)| *index);
-        let results = Batch::new(results.collect(), cells.len());
-        let results = evaluate_all(&plan.outputs, &list_positions(0..plan.calls.len()), &results)?;
-        let columns = keys.into_iter().map(|(_, column)| column).chain(results.columns).collect();
-        // The lanes keep their pages, and the reservation covers the output.
-        let mut states = std::mem::take(&mut self.states);
-        states.iter_mut().for_each(|state| state.resize(0));
-        let old = std::mem::replace(self, Self { states, ..Self::new(plan, self.context) });
-        self.reservation = old.reservation;
-        Ok(Batch::new(columns, cells.len()))
+        keys.into_iter().map(|(_, column)| column).collect()
     }
 }
 

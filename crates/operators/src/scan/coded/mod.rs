@@ -13,6 +13,7 @@ mod domain;
 mod general_calls;
 mod join;
 mod pass;
+mod percentiles;
 mod plan;
 mod time_digit;
 
@@ -25,6 +26,7 @@ use cutwise_segment::{Part, PartRows, Zone};
 use cutwise_types::simd::map_pairs;
 use cutwise_types::{Batch, Column, ColumnData, Result};
 pub(crate) use join::{aggregate_coded_join, may_join_on_codes};
+pub(super) use percentiles::select_percentiles;
 pub(super) use plan::CodedPlan;
 
 use super::part_scanner::PartScan;

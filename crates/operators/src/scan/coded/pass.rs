@@ -2,7 +2,7 @@
 //!
 //! All lanes start at zero. Each is a sum that cannot overflow, or a maximum.
 
-use cutwise_types::simd::{fold_slice, prefetch_value, run_vectorized};
+use cutwise_types::simd::{fold_slice, map_indexed, prefetch_value, run_vectorized};
 
 use super::digit::DigitSource;
 use crate::aggregate::AlignedWords;
@@ -154,26 +154,34 @@ fn update_slots<const WIDTH: usize>(
 ) {
     let (rows, max_slot) = (state.as_chunks_mut::<WIDTH>().0, fold_slice(slots, 0, u32::max));
     assert!((max_slot as usize) < rows.len(), "slot {max_slot} has no lanes");
-    let later_slots = match size_of_val(rows) > MAX_CACHED_STATE_BYTES {
-        true => slots.get(PREFETCH_DISTANCE..).unwrap_or_default(),
-        false => &[],
+    let prefetched_count = match size_of_val(rows) > MAX_CACHED_STATE_BYTES {
+        true => slots.len().saturating_sub(PREFETCH_DISTANCE),
+        false => 0,
     };
+    assert_eq!(slots.len(), codes.len(), "each slot needs one code");
     run_vectorized(
         #[inline(always)]
         move || {
-            let update_slot = |rows: &mut [[i64; WIDTH]], slot: u32, code: u32| {
-                // SAFETY: the assertion covers every slot.
-                let lanes = unsafe { rows.get_unchecked_mut(slot as usize) };
-                *lanes = update(*lanes, code);
+            // SAFETY: the assertions cover every slot and row.
+            let update_slot = |rows: &mut [[i64; WIDTH]], row: usize, slot: usize| unsafe {
+                let lanes = rows.get_unchecked_mut(slot);
+                *lanes = update(*lanes, *codes.get_unchecked(row));
             };
-            for ((&slot, &code), &later_slot) in slots.iter().zip(codes).zip(later_slots) {
-                prefetch_value(rows, later_slot as usize);
-                update_slot(rows, slot, code);
-            }
-            for (&slot, &code) in slots[later_slots.len()..].iter().zip(&codes[later_slots.len()..])
-            {
-                update_slot(rows, slot, code);
-            }
+            map_indexed(
+                &slots[..prefetched_count],
+                #[inline(always)]
+                |row, slot| {
+                    // SAFETY: that many slots follow the prefetched rows.
+                    prefetch_value(rows, unsafe { *slots.get_unchecked(row + PREFETCH_DISTANCE) }
+                        as usize);
+                    update_slot(rows, row, slot);
+                },
+            );
+            map_indexed(
+                &slots[prefetched_count..],
+                #[inline(always)]
+                |row, slot| update_slot(rows, prefetched_count + row, slot),
+            );
         },
     );
 }

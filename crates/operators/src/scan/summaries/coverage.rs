@@ -125,6 +125,15 @@ impl RollupScan {
         Some((plan, saving))
     }
 
+    /// The groups and the rows of the remainder that it reads.
+    pub fn count_entries(&self) -> usize {
+        let periods = &self.summary.rollups[self.rollup_index].layout.periods;
+        self.period_indexes
+            .iter()
+            .map(|&index| periods[index].groups.len() + periods[index].remainder_rows.len())
+            .sum()
+    }
+
     /// `part` is that of [`Self::plan`].
     pub fn divide_rows(&self, part: &Part) -> Result<Coverage> {
         let Rollup { layout, groups, remainder } = &self.summary.rollups[self.rollup_index];

@@ -22,10 +22,15 @@ use self::translator::get_term_type;
 use super::list_columns;
 use super::part_scanner::{PartScan, ScanState};
 use super::partials::{aggregate_parts, aggregate_with_cache, list_positions, split_aggregation};
+use super::ranges::{find_greatest_value, list_range_predicates};
 use crate::LocalContext;
 use crate::aggregate::{Aggregation, Aggregator, aggregate_rows};
 use crate::relation::evaluate_all;
 use crate::stream::{Flow, Sink, try_continue};
+
+/// A range of buckets has about this fraction of the most groups of a hash table.
+const RANGES_PER_TABLE: usize = 32;
+const MIN_RANGE_COUNT: usize = 4;
 
 /// Returns `None`, and outputs nothing, if no summary is of use or one is damaged.
 pub(super) fn aggregate_summaries(
@@ -57,6 +62,31 @@ pub(super) fn aggregate_summaries(
         };
     let _ = aggregate_with_cache(scan, &partial_aggregation, true, &other_parts, merge_groups)?;
     merger.finish(sink).map(Some)
+}
+
+/// Returns conditions that divide the groups into ranges of a time bucket, if the summaries have so many
+/// entries that merging them at once would miss the processor's cache.
+pub(super) fn divide_buckets(
+    scan: &PartScan<'_>,
+    aggregation: &Aggregation,
+    parts: &[Part],
+) -> Option<Vec<Expr>> {
+    let is_bucket =
+        |key: &&Expr| key.get_type().is_datetime() && super::find_monotone_source(key).is_some();
+    let key = aggregation.keys.iter().find(is_bucket).filter(|_| aggregation.keys.len() > 1)?;
+    aggregation.calls.iter().all(AggregateCall::is_mergeable).then_some(())?;
+    let (partial_aggregation, _) = split_aggregation(aggregation);
+    let range_length = scan.context.resources.limits.table_key_count / RANGES_PER_TABLE;
+    let (mut maxima, mut entry_count) = (Vec::new(), 0);
+    for part in parts {
+        entry_count += RollupScan::plan(scan, &partial_aggregation, part)
+            .map_or(0, |plan| plan.count_entries());
+        if entry_count > range_length {
+            maxima.push(find_greatest_value(key, &[part]));
+            entry_count = 0;
+        }
+    }
+    (maxima.len() >= MIN_RANGE_COUNT).then(|| list_range_predicates(key, maxima))?
 }
 
 /// Whether [`aggregate_summaries`] would read a summary.

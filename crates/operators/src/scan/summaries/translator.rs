@@ -3,10 +3,11 @@
 //! An expression is *constant* if it reads only the rollup's keys and the time. A call becomes *terms*,
 //! whose merge is its partial result.
 
-use cutwise_algebra::{AggregateCall, AggregateFunction};
-use cutwise_expression::{ColumnId, Expr, Function};
+use cutwise_algebra::{AggregateCall, AggregateFunction, find_time_column};
+use cutwise_expression::{ColumnId, Expr, Function, evaluate};
 use cutwise_segment::{RollupLayout, Segment, Statistic, StoredStatistic};
-use cutwise_types::{DataType, Value};
+use cutwise_types::calendar::Infinity;
+use cutwise_types::{Batch, DataType, Value};
 
 use super::time_tests::TimeTests;
 use crate::scan::pruning::{PruningResult, decide_predicate, find_monotone_source};
@@ -179,7 +180,9 @@ impl Translator<'_> {
         {
             return self.translate_extreme(function, first);
         }
-        let column = find_monotone_source(value).filter(|_| !value.can_fail())?.0 as usize;
+        let column = find_monotone_source(value).or_else(|| find_time_column(value));
+        let column = column.filter(|&id| !value.can_fail() || self.succeeds_at_bounds(value, id))?.0
+            as usize;
         let statistic = match function {
             AggregateFunction::Min => Statistic::Min(column),
             _ => Statistic::Max(column),
@@ -189,6 +192,24 @@ impl Translator<'_> {
             Some(_) => Expr::column(id, node.get_type().clone()),
             None => node,
         }))
+    }
+
+    /// A monotone function of a time can only fail by exceeding its type, which it then does at a bound.
+    fn succeeds_at_bounds(&self, value: &Expr, column: ColumnId) -> bool {
+        let range = self.segment.get_zone(column.0 as usize).and_then(|zone| zone.range.clone());
+        let is_finite = |bound: &Value| {
+            Infinity::BOTH.iter().all(|infinity| {
+                [DataType::Date, DataType::Timestamp]
+                    .iter()
+                    .all(|data_type| *bound != Value::Integer(infinity.to_integer(data_type)))
+            })
+        };
+        range.is_some_and(|(min, max)| {
+            find_time_column(value).is_some()
+                && is_finite(&min)
+                && is_finite(&max)
+                && evaluate(value, &[column], &Batch::from_rows(1, &[[min], [max]])).is_ok()
+        })
     }
 
     fn translate_sum(&mut self, call: &AggregateCall, value: &Expr) -> Option<Vec<Expr>> {

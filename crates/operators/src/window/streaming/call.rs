@@ -24,7 +24,8 @@ pub(super) struct WindowRows<'a> {
     pub columns: &'a [ColumnId],
     /// `None` for padding.
     pub rows: Option<&'a Batch>,
-    pub time_index: usize,
+    /// The index of a column whose delayed value is NULL exactly if its row is not to be output.
+    pub marked_index: Option<usize>,
     /// `None` if the times are NULL.
     pub times: Option<&'a [i64]>,
     /// The partition of each row.

@@ -13,7 +13,8 @@ use std::ops::{AddAssign, Shl, Shr, SubAssign};
 use cutwise_algebra::{AggregateCall, AggregateFunction};
 use cutwise_expression::Expr;
 use cutwise_types::simd::{
-    find_min_max, fold_slice, map_indexed, map_pairs, map_slice, swap_indexes, test_any,
+    find_min_max, fold_slice, map_indexed, map_pairs, map_slice, prefetch_value, run_vectorized,
+    swap_indexes, test_any,
 };
 use cutwise_types::{Column, ColumnData, DataType, Value, decompose_float, is_negative_zero};
 
@@ -28,6 +29,9 @@ const FLOAT_HEADROOM_BITS: i32 = 44;
 const MAX_MULTIPLE_BITS: i32 = 127 - 34;
 /// The low bits of a ring's totals count the values, so a longer frame leaves too few for their sum.
 const MAX_RING_LENGTH: i64 = 1 << 11;
+const REGISTER_LENGTH: usize = 8;
+/// A register is requested this many rows before its update.
+const PREFETCH_DISTANCE: usize = 24;
 
 #[derive(Clone, Copy)]
 pub(super) enum FrameStart<'a> {
@@ -111,11 +115,18 @@ macro_rules! implement_addend {
 
 implement_addend!(i64 i128);
 
+/// A partition's latest running totals, the latest first. Shifting them is faster than advancing a ring.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Register<T>([T; REGISTER_LENGTH]);
+
 #[derive(Default)]
 struct Frames<T> {
     /// The sum and the number of each partition's values in the frame.
     totals: Vec<(T, i64)>,
     rings: Vec<T>,
+    /// Replaces `rings` and `ring_heads` for a short frame.
+    registers: Vec<Register<T>>,
     /// Each partition's running total, which wraps, and the next entry of its ring.
     ring_heads: Vec<(T, u32)>,
     queues: Vec<VecDeque<(i64, T)>>,
@@ -330,7 +341,9 @@ fn restore_float(word: i64) -> f64 {
 
 impl<T: Addend> Frames<T> {
     fn estimate_bytes(&self, key_count: usize, ring_length: usize) -> usize {
-        key_count * ((1 + ring_length) * size_of::<(T, i64)>() + size_of::<VecDeque<(i64, T)>>())
+        key_count
+            * ((REGISTER_LENGTH / 2).max(1 + ring_length) * size_of::<(T, i64)>()
+                + size_of::<VecDeque<(i64, T)>>())
             + (self.queue_capacity + self.unmeasured_row_count) * size_of::<(i64, T)>()
     }
 
@@ -386,13 +399,56 @@ impl<T: Addend> Frames<T> {
     }
 
     fn add_to_rings(&mut self, additions: &Additions<'_>, values: &[T]) -> (Vec<T>, Vec<i64>) {
-        let (length, width) = (additions.ring_length as u32, additions.get_count_width());
+        let width = additions.get_count_width();
         let append_count =
             move |value: T, is_null: bool| (value << width).add_wrapping((!is_null).into());
-        let mut totals = match additions.nulls {
+        let words = match additions.nulls {
             Some(nulls) => map_pairs(values, nulls, append_count),
             None => map_slice(values, move |value| append_count(value, false)),
         };
+        let frames = match additions.ring_length < REGISTER_LENGTH {
+            true => self.shift_registers(additions, &words),
+            false => self.advance_rings(additions, words),
+        };
+        (
+            map_slice(&frames, move |frame| frame >> width),
+            map_slice(&frames, move |frame| frame.get_low_word() & ((1 << width) - 1)),
+        )
+    }
+
+    /// Returns the sum of `words` over each frame.
+    fn shift_registers(&mut self, additions: &Additions<'_>, words: &[T]) -> Vec<T> {
+        self.registers.resize(additions.key_count, Register::default());
+        let (registers, is_delayed) = (self.registers.as_mut_slice(), additions.is_delayed);
+        let first_index = (additions.ring_length - usize::from(!is_delayed)) % REGISTER_LENGTH;
+        let (keys, words) = (additions.keys, &words[..additions.keys.len()]);
+        run_vectorized(
+            #[inline(always)]
+            move || {
+                map_indexed(
+                    keys,
+                    #[inline(always)]
+                    move |row, key| {
+                        let later_key = keys.get(row + PREFETCH_DISTANCE).unwrap_or(&0);
+                        prefetch_value(registers, *later_key as usize);
+                        let totals = &mut registers[key].0;
+                        let total = totals[0].add_wrapping(words[row]);
+                        let sum = select_unpredictable(is_delayed, totals[0], total)
+                            .subtract_wrapping(totals[first_index]);
+                        let old_totals = *totals;
+                        *totals = std::array::from_fn(|index| {
+                            if index == 0 { total } else { old_totals[index - 1] }
+                        });
+                        sum
+                    },
+                )
+            },
+        )
+    }
+
+    /// As [`Self::shift_registers`].
+    fn advance_rings(&mut self, additions: &Additions<'_>, mut totals: Vec<T>) -> Vec<T> {
+        let length = additions.ring_length as u32;
         self.ring_heads.resize(additions.key_count, Default::default());
         self.rings.resize(additions.key_count * additions.ring_length, T::default());
         let (heads, words, is_delayed) =
@@ -404,11 +460,7 @@ impl<T: Addend> Frames<T> {
             advance_position(position, key, length)
         });
         let earlier_totals = swap_indexes(&mut self.rings, &slots, &totals);
-        let frames = map_pairs(&totals, &earlier_totals, T::subtract_wrapping);
-        (
-            map_slice(&frames, move |frame| frame >> width),
-            map_slice(&frames, move |frame| frame.get_low_word() & ((1 << width) - 1)),
-        )
+        map_pairs(&totals, &earlier_totals, T::subtract_wrapping)
     }
 
     /// Returns the least value of each frame, and whether it has none.

@@ -16,12 +16,13 @@ use call::{StreamingCall, WindowRows};
 use cutwise_algebra::{Plan, Window, WindowCall, WindowFunction, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::simd::{map_indexed, map_slice, test_any};
-use cutwise_types::{Batch, Result, find_set_indexes};
+use cutwise_types::{Batch, Column, Result, find_set_indexes};
 use delay::Delay;
 use ties::TieBreaker;
 
-use super::Selection;
+use super::selection::{Selection, reads_column};
 use crate::LocalContext;
+use crate::aggregate::mask_failing_rows;
 use crate::ordered::{
     Attempt, Cursor, EncodedKey, KeyIndexes, Outcome, ReadOptions, Source, StateMemory, TimeGroups,
     get_times, skip_emitted_rows,
@@ -43,7 +44,7 @@ pub(super) fn stream_in_order(
     };
     Outcome::from_attempt(|emitted_time| {
         let mut cursor = StreamingWindow::open(window, source, calls, context)?;
-        cursor.selection = selection;
+        selection.into_iter().for_each(|selection| cursor.set_selection(selection.clone()));
         while let Some(rows) = cursor.read_rows()? {
             *emitted_time = cursor.last_time;
             if sink(rows)?.is_break() {
@@ -61,9 +62,7 @@ pub(super) fn resume_window(
     sink: &mut Sink<'_>,
     evaluate_sorted: impl FnOnce(&Window, &mut Sink<'_>) -> Result<Flow>,
 ) -> Result<Flow> {
-    let calls =
-        window.calls.iter().filter_map(|(_, call)| StreamingCall::new(call, &window.order_by[0]));
-    let delay = calls.map(|call| call.get_lookahead()).max().unwrap_or(0);
+    let delay = count_delayed_rows(window);
     // A row was output when the row that is `delay` rows later had arrived.
     let key = &window.order_by[0];
     let arrival = WindowCall {
@@ -84,6 +83,15 @@ pub(super) fn resume_window(
             sink(rows)
         })
     })
+}
+
+/// The most following rows that a call reads, if `window` is evaluated in time order.
+pub(super) fn count_delayed_rows(window: &Window) -> usize {
+    let calls = window
+        .calls
+        .iter()
+        .filter_map(|(_, call)| StreamingCall::new(call, window.order_by.first()?));
+    calls.map(|call| call.get_lookahead()).max().unwrap_or(0)
 }
 
 pub(crate) fn has_ordered_input(window: &Window, context: &LocalContext) -> bool {
@@ -125,7 +133,13 @@ struct StreamingWindow<'a> {
     input: TimeGroups<'a>,
     /// The partition key that has ids until the output.
     encoded_key: Option<EncodedKey>,
-    selection: Option<&'a Selection>,
+    selection: Option<Selection>,
+    /// Whether a delayed time is NULL exactly if its row is not to be output.
+    marks_due_rows: bool,
+    /// The input columns that nothing reads after the delay. Their output is arbitrary.
+    unread_columns: Vec<usize>,
+    /// The conjuncts of the selection that are evaluated before the delay. They make a time NULL.
+    input_predicate: Option<Expr>,
     partitions: KeyIndexes,
     ties: TieBreaker<'a>,
     /// The rows of each partition so far, if anything reads them.
@@ -133,7 +147,8 @@ struct StreamingWindow<'a> {
     calls: Vec<StreamingCall<'a>>,
     /// The most following rows that a call reads.
     lookahead: usize,
-    /// One for each input column, unless `lookahead` is zero. A partition's key is constant, and has none.
+    /// One for each input column, unless `lookahead` is zero. A partition's key is constant, and has
+    /// none. Neither has a column that nothing reads.
     column_delays: Vec<Option<Delay>>,
     /// The rounds of padding that are still due, once the input has ended.
     padding_count: Option<usize>,
@@ -157,10 +172,8 @@ impl<'a> StreamingWindow<'a> {
                 && !has_distinguishable_equal_values(&field.data_type);
             (!is_constant).then(|| Delay::new(lookahead))
         }));
-        // Otherwise a delayed time is NULL exactly if its partition has had too few rows.
-        let counts_due_rows = column_delays
-            .get(time_index)
-            .is_some_and(|delay| delay.is_none() || source.summary.may_have_nulls);
+        let marks_due_rows = !source.summary.may_have_nulls
+            && column_delays.get(time_index).is_some_and(Option::is_some);
         let operator = Plan::Window(Box::new(window.clone()));
         let exprs = operator.list_expressions();
         let encoded_key = (window.partition_by.iter())
@@ -177,17 +190,39 @@ impl<'a> StreamingWindow<'a> {
             partitions: KeyIndexes::new(window.partition_by.len(), encoded_key.as_ref()),
             encoded_key,
             ties: TieBreaker::new(window),
-            row_counts: (counts_due_rows || calls.iter().any(StreamingCall::reads_row_numbers))
-                .then(Vec::new),
+            row_counts: (lookahead > 0 && !marks_due_rows
+                || calls.iter().any(StreamingCall::reads_row_numbers))
+            .then(Vec::new),
             calls,
             lookahead,
             column_delays,
             selection: None,
+            marks_due_rows,
+            input_predicate: None,
+            unread_columns: Vec::new(),
             columns,
             padding_count: None,
             last_time: None,
             memory: StateMemory::new(context),
         })
+    }
+
+    fn set_selection(&mut self, mut selection: Selection) {
+        if self.marks_due_rows {
+            let mut columns = self.columns.clone();
+            self.encoded_key.iter().for_each(|key| _ = columns.remove(key.index));
+            self.input_predicate = selection.take_conjuncts(&columns);
+            let defaults = Vec::from_iter(
+                self.window.calls.iter().filter_map(|(_, call)| call.arguments.get(2)),
+            );
+            for (index, delay) in self.column_delays.iter_mut().enumerate() {
+                let is_read = index == self.time_index
+                    || selection.reads_column(index)
+                    || defaults.iter().any(|default| reads_column(default, self.columns[index]));
+                self.unread_columns.extend(delay.take_if(|_| !is_read).map(|_| index));
+            }
+        }
+        self.selection = Some(selection);
     }
 
     fn add_rows(&mut self, mut rows: Batch) -> Attempt<Batch> {
@@ -211,17 +246,24 @@ impl<'a> StreamingWindow<'a> {
         let inputs = WindowRows {
             columns: &self.columns,
             rows: Some(&rows),
-            time_index: self.time_index,
+            marked_index: self.marks_due_rows.then_some(self.time_index),
             times,
             keys: &keys,
             key_count,
             row_numbers: &row_numbers,
             peers: peers.as_ref(),
         };
+        let mut output = rows.clone();
+        if let Some(predicate) = &self.input_predicate {
+            let nulls = mask_failing_rows(predicate, &self.columns, &rows, None)?;
+            output.columns[self.time_index] =
+                Arc::new(Column::new(time_column.data.clone(), Some(nulls)));
+        }
         compute_output(
-            rows.clone(),
+            output,
             &mut self.calls,
             &mut self.column_delays,
+            &self.unread_columns,
             self.lookahead,
             &inputs,
         )
@@ -234,7 +276,7 @@ impl<'a> StreamingWindow<'a> {
         let inputs = WindowRows {
             columns: &self.columns,
             rows: None,
-            time_index: self.time_index,
+            marked_index: self.marks_due_rows.then_some(self.time_index),
             times: None,
             keys: &keys,
             key_count: keys.len(),
@@ -250,7 +292,14 @@ impl<'a> StreamingWindow<'a> {
                 padding.columns[index] = values;
             }
         }
-        compute_output(padding, &mut self.calls, &mut self.column_delays, self.lookahead, &inputs)
+        compute_output(
+            padding,
+            &mut self.calls,
+            &mut self.column_delays,
+            &self.unread_columns,
+            self.lookahead,
+            &inputs,
+        )
     }
 
     fn number_rows(&mut self, keys: &[u32]) -> Vec<i64> {
@@ -269,6 +318,7 @@ fn compute_output(
     mut output: Batch,
     calls: &mut [StreamingCall<'_>],
     column_delays: &mut [Option<Delay>],
+    unread_columns: &[usize],
     lookahead: usize,
     inputs: &WindowRows<'_>,
 ) -> Attempt<Batch> {
@@ -280,15 +330,19 @@ fn compute_output(
     let mut results =
         calls.iter_mut().map(|call| call.compute_results(inputs)).collect::<Attempt<Vec<_>>>()?;
     let first_number = lookahead as i64 + 1;
-    let is_due = match &output.columns[inputs.time_index].nulls {
-        Some(nulls) if lookahead > 0 && inputs.row_numbers.is_empty() => {
-            map_slice(nulls, |is_null| !is_null)
-        }
-        _ => map_slice(inputs.row_numbers, move |number| number >= first_number),
+    let is_due = match inputs.marked_index.map(|index| &output.columns[index].nulls) {
+        Some(nulls) => map_slice(nulls.as_deref().unwrap_or_default(), |is_null| !is_null),
+        None => map_slice(inputs.row_numbers, move |number| number >= first_number),
     };
     if test_any(&is_due, |is_due| !is_due) {
         let rows = find_set_indexes(&is_due);
-        output = output.take(&rows);
+        let read_columns = Vec::from_iter(
+            (0..output.columns.len()).filter(|index| !unread_columns.contains(index)),
+        );
+        output = output.select_columns(&read_columns).take(&rows);
+        unread_columns
+            .iter()
+            .for_each(|&index| output.columns.insert(index, output.columns[0].clone()));
         results = results.iter().map(|results| results.take(&rows)).collect();
     }
     for (call, results) in calls.iter().zip(results) {
@@ -315,7 +369,7 @@ impl Cursor for StreamingWindow<'_> {
                     }
                 },
             };
-            let output = match (self.selection, self.encoded_key.as_ref()) {
+            let output = match (&self.selection, self.encoded_key.as_ref()) {
                 _ if output.is_empty() => continue,
                 (Some(selection), key) => selection.apply(output, key)?,
                 (None, key) => key.into_iter().fold(output, |rows, key| key.restore_keys(rows)),
