@@ -37,6 +37,9 @@ const MAX_DISCARDED_TIME: Duration = Duration::from_secs(3);
 /// A younger job is not worth the messages that retain its snapshot, and starts again after a fault.
 const ANNOUNCEMENT_AGE: Duration = Duration::from_millis(600);
 const CHEAP_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(2);
+const CHEAP_AGE_PER_PIN_TIME: u32 = 8;
+/// The other copies keep a version for little longer than this.
+const MAX_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(3);
 
 /// Applies a transaction's uncommitted writes to a pinned table of the coordinator's fragment.
 /// Added rows must have row ids above those of every committed row.
@@ -166,7 +169,7 @@ async fn coordinate_job(
     };
     let header = job.build_header(node, pin_source, snapshot_access, pins_first)?;
     let generation = header.get_generation(id);
-    let mut announcement_time = start_time + job.get_announcement_age();
+    let mut announcement_time = start_time + job.get_announcement_age(node.pin_time.get_average());
     let retain_snapshot = || {
         let Some(generation) = generation else { return };
         let mut snapshot = snapshot.lock();
@@ -282,13 +285,15 @@ async fn coordinate_job(
 }
 
 impl Job<'_> {
-    /// Returns the age at which the job's pins are retained. A cheap job is that old only on slow links
-    /// or under overload, where further messages do harm.
-    fn get_announcement_age(&self) -> Duration {
+    /// Returns the age at which the job's pins are retained. On slow links or under overload every job
+    /// is old, and further messages do harm, so the age grows with the `pin_time`.
+    fn get_announcement_age(&self, pin_time: Duration) -> Duration {
+        let cheap_age = CHEAP_ANNOUNCEMENT_AGE.max(CHEAP_AGE_PER_PIN_TIME * pin_time);
         match self.resumption {
             Resumption::Forced => Duration::ZERO,
-            _ if self.cost.is_cheap() => CHEAP_ANNOUNCEMENT_AGE,
-            _ => ANNOUNCEMENT_AGE,
+            _ if !self.cost.is_cheap() => ANNOUNCEMENT_AGE,
+            _ if cheap_age <= MAX_ANNOUNCEMENT_AGE => cheap_age,
+            _ => self.timeout,
         }
     }
 

@@ -30,6 +30,7 @@ mod program_cache;
 mod rank;
 mod registry;
 mod replicated;
+mod reports;
 mod requests;
 mod resumption;
 mod retained;

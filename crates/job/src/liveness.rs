@@ -12,13 +12,15 @@ use cutwise_types::{NodeId, NodeSet};
 use futures::future::join_all;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
-use crate::dispatch::report_failure;
 use crate::registry::{Dependency, RankEnd, RankState};
+use crate::reports::report_failure;
 use crate::requests::JobRequest;
 use crate::{Failure, JobNode};
 
 /// A job that takes less time than this sends no probe.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// With more, the dependencies on one host take turns. Jobs are slow under overload, and probes would add to it.
+const MAX_PROBED_COUNT: usize = 24;
 /// A host may be cut off only for a moment, so a job waits for it for its own age divided by this.
 const GRACE_PERIOD_DIVISOR: u32 = 8;
 const MAX_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -58,12 +60,17 @@ pub(crate) async fn wait_for_lost_host(
 pub(crate) async fn end_orphaned_ranks(node: Arc<JobNode>) {
     let mut interval = tokio::time::interval(PROBE_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    loop {
+    for round in 0usize.. {
         interval.tick().await;
         node.registry.remove_expired_entries();
         node.retained_ranks.remove_expired_ranks();
         node.cache.remove_expired_values();
-        let hosts = node.registry.list_dependencies(PROBE_INTERVAL);
+        let mut hosts = node.registry.list_dependencies(PROBE_INTERVAL);
+        for dependencies in hosts.values_mut() {
+            let turn = round % dependencies.len().div_ceil(MAX_PROBED_COUNT);
+            dependencies.drain(..turn * MAX_PROBED_COUNT);
+            dependencies.truncate(MAX_PROBED_COUNT);
+        }
         join_all(
             hosts.into_iter().map(|(host, dependencies)| probe_host(&node, host, dependencies)),
         )

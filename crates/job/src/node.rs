@@ -22,6 +22,7 @@ use crate::message_cache::MessageCache;
 use crate::pin_schedule::PinTime;
 use crate::program_cache::ProgramCache;
 use crate::registry::Registry;
+use crate::reports::UnsentReports;
 use crate::requests::handle_request;
 use crate::retained::RetainedRanks;
 use crate::retry_queue::RetryQueue;
@@ -66,6 +67,7 @@ pub struct JobNode {
     pub(crate) messages: MessageCache,
     pub(crate) registry: Registry,
     pub(crate) retained_ranks: RetainedRanks,
+    pub(crate) unsent_reports: UnsentReports,
     pub(crate) pin_time: PinTime,
     pub(crate) retries: RetryQueue,
     pub(crate) programs: ProgramCache,
@@ -100,6 +102,7 @@ impl JobNode {
             trees: TreeCache::default(),
             registry: Registry::default(),
             retained_ranks: RetainedRanks::default(),
+            unsent_reports: UnsentReports::default(),
             pin_time: PinTime::default(),
             retries: RetryQueue::default(),
             programs: ProgramCache::new(cache.clone()),

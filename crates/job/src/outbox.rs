@@ -11,8 +11,9 @@ use cutwise_transport::MIN_DETOUR_BACKLOG_BYTES;
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 
-use crate::dispatch::{convert_send_error, report_failure};
+use crate::dispatch::convert_send_error;
 use crate::registry::RankEnd;
+use crate::reports::report_failure;
 use crate::wire::{Body, Envelope, Header};
 use crate::{JobId, JobNode};
 

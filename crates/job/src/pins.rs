@@ -10,10 +10,10 @@ use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::dispatch::deliver_report;
 use crate::pin_schedule::PinSchedule;
 use crate::rank::RootEvent;
-use crate::{Failure, JobId, JobNode, JobResult, Rank, RowSummaries};
+use crate::reports::report_disconnection;
+use crate::{JobId, JobNode, JobResult, Rank, RowSummaries};
 
 /// The pins of a subtree.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -146,9 +146,7 @@ impl PinConfirmation {
         let Some(lease) = fence.lease else { return };
         let (reporter, expiry) = (node.clone(), tokio::time::sleep(lease));
         node.spawn_task(async move {
-            if !deliver_report(&reporter, job.get_coordinator(), vec![job], Failure::DISCONNECTED)
-                .await
-            {
+            if !report_disconnection(&reporter, job).await {
                 expiry.await;
             }
             drop(fence);

@@ -24,13 +24,13 @@ use futures::future::maybe_done;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 
-use crate::dispatch::report_failure;
 use crate::group::{GroupSnapshot, Members, Membership, SharedWork, start_members};
 use crate::liveness::wait_for_lost_host;
 use crate::outbox::{MeshOutbox, PIN_CHANNEL};
 use crate::pins::{CountedFence, PinConfirmation, PinReport, PinRound};
 use crate::program_cache::NewDictionary;
 use crate::registry::RankEnd;
+use crate::reports::report_failure;
 use crate::requests::JobRequest;
 use crate::retained::{RetainedPin, RetainedRank};
 use crate::wire::Header;

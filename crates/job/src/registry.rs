@@ -233,9 +233,9 @@ impl Registry {
         self.reported_jobs.lock().insert(job, Instant::now()).is_none()
     }
 
-    /// Records that the coordinator has not confirmed the reports of `jobs`.
-    pub fn cancel_reports(&self, jobs: &[JobId]) {
-        self.reported_jobs.lock().retain(|job, _| !jobs.contains(job));
+    /// Records that the coordinator has not confirmed the report of `job`.
+    pub fn cancel_report(&self, job: JobId) {
+        self.reported_jobs.lock().remove(&job);
     }
 
     /// Returns a receiver of the first failure that is reported for `job`.

@@ -11,6 +11,10 @@ use crate::{Failure, Fault, Stale};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
+/// Faults that end a query's jobs within this time of each other are one burst, such as a storm's onset.
+const BURST_GAP: Duration = Duration::from_millis(2500);
+/// Each job crosses the whole mesh, even if the next fault ends it at once, so a burst delays them more.
+const BURST_DELAY_MILLISECONDS: [u64; 4] = [0, 150, 600, 1000];
 const MAX_CORRUPTION_COUNT: usize = 16;
 
 #[derive(Clone, Copy)]
@@ -49,10 +53,23 @@ pub(crate) struct RetryState {
     failure_count: usize,
     /// The jobs that a fault has ended.
     pub abort_count: usize,
+    /// When the latest of them ended, and how many of its burst preceded it.
+    latest_abort: Option<(Instant, usize)>,
     corruption_count: usize,
     backoff: Duration,
     /// When the current sequence of attempts that found an unavailable fragment began.
     unavailable_since: Option<Instant>,
+}
+
+impl RetryState {
+    /// Returns the least delay of the next job.
+    fn record_abort(&mut self, time: Instant) -> Duration {
+        let previous = self.latest_abort.filter(|(previous, _)| time - *previous < BURST_GAP);
+        let index =
+            previous.map_or(0, |(_, index)| index + 1).min(BURST_DELAY_MILLISECONDS.len() - 1);
+        (self.abort_count, self.latest_abort) = (self.abort_count + 1, Some((time, index)));
+        Duration::from_millis(BURST_DELAY_MILLISECONDS[index])
+    }
 }
 
 pub(crate) struct FailedAttempt {
@@ -86,7 +103,7 @@ pub(crate) fn decide_retry(
         (state.backoff, state.has_lease_expired) = (Duration::ZERO, false);
     }
     let unavailable_since = state.unavailable_since.take().unwrap_or(attempt.start_time);
-    let (mut refresh, mut is_delayed) = (None, false);
+    let (mut refresh, mut is_delayed, mut burst_delay) = (None, false, Duration::ZERO);
     let is_avoidable = feedback.record_failure(&attempt.failure);
     match attempt.failure {
         // A node discards a segment that failed its checksum, so the next attempt reads a copy.
@@ -110,7 +127,9 @@ pub(crate) fn decide_retry(
         }
         Failure::Fault(fault @ (Fault::Disconnected | Fault::LeaseExpired)) => {
             state.has_lease_expired |= fault == Fault::LeaseExpired;
-            state.abort_count += usize::from(attempt.has_started_job);
+            if attempt.has_started_job {
+                burst_delay = state.record_abort(attempt.end_time);
+            }
             is_delayed = true;
         }
         Failure::Stale(stale) => refresh = Some(stale),
@@ -128,7 +147,7 @@ pub(crate) fn decide_retry(
     }
     Ok(Retry {
         refresh,
-        delay: if is_delayed { state.backoff } else { Duration::ZERO },
+        delay: if is_delayed { state.backoff.max(burst_delay) } else { Duration::ZERO },
         // The first retry is never queued, so that one fault costs the least time.
         is_queued: state.abort_count > 1,
     })
@@ -165,7 +184,7 @@ mod tests {
         let actual =
             retries.iter().flatten().map(|retry| (retry.delay.as_millis(), retry.is_queued));
         let expected =
-            [(25, false), (50, true), (100, true), (200, true), (400, true), (400, true)];
+            [(25, false), (150, true), (600, true), (1000, true), (1000, true), (1000, true)];
         assert_eq!(Vec::from_iter(actual.take(6)), expected);
         assert_eq!(retries.iter().position(Result::is_err), Some(19));
     }
