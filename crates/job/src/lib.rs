@@ -38,6 +38,7 @@ mod retrier;
 mod retry;
 mod retry_queue;
 mod row_summary;
+mod silences;
 mod snapshots;
 mod tree_cache;
 mod wire;

@@ -26,6 +26,7 @@ use crate::reports::UnsentReports;
 use crate::requests::handle_request;
 use crate::retained::RetainedRanks;
 use crate::retry_queue::RetryQueue;
+use crate::silences::{Silences, record_silences};
 use crate::{JobIdGenerator, JobResult, LoadRecorder, MeshViewCache, Program, Rank, TreeCache};
 
 pub struct JobNodeConfig {
@@ -68,6 +69,7 @@ pub struct JobNode {
     pub(crate) registry: Registry,
     pub(crate) retained_ranks: RetainedRanks,
     pub(crate) unsent_reports: UnsentReports,
+    pub(crate) silences: Silences,
     pub(crate) pin_time: PinTime,
     pub(crate) retries: RetryQueue,
     pub(crate) programs: ProgramCache,
@@ -103,6 +105,7 @@ impl JobNode {
             registry: Registry::default(),
             retained_ranks: RetainedRanks::default(),
             unsent_reports: UnsentReports::default(),
+            silences: Silences::default(),
             pin_time: PinTime::default(),
             retries: RetryQueue::default(),
             programs: ProgramCache::new(cache.clone()),
@@ -118,6 +121,7 @@ impl JobNode {
     pub fn start_services(self: &Arc<Self>, runner: Weak<dyn ProgramRunner>) {
         self.runner.get_or_init(|| runner);
         self.spawn_task(dispatch_messages(self.clone()));
+        self.spawn_task(record_silences(self.clone()));
         self.spawn_task(end_orphaned_ranks(self.clone()));
         let node = self.clone();
         self.mesh

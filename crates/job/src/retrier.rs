@@ -22,6 +22,7 @@ pub struct Retrier<F = ()> {
     priority: Priority,
     limits: RetryLimits,
     state: RetryState,
+    creation_time: Instant,
     /// The next three fields describe the current attempt.
     start_time: Instant,
     link_state_version: u64,
@@ -45,6 +46,7 @@ impl<F: Feedback> Retrier<F> {
             priority,
             limits,
             state,
+            creation_time: start_time,
             start_time,
             link_state_version,
             has_started_job,
@@ -74,6 +76,11 @@ impl<F: Feedback> Retrier<F> {
         self.state.abort_count
     }
 
+    /// Returns how many of those ended without a change of any link or node.
+    pub fn count_unexplained_aborts(&self) -> usize {
+        self.state.unexplained_abort_count
+    }
+
     /// Starts an attempt. Returns the hosts of those `homes` that must be read from a replica, and
     /// the homes that cannot be read at all.
     pub async fn choose_hosts(
@@ -83,7 +90,14 @@ impl<F: Feedback> Retrier<F> {
         tables: &[TableId],
     ) -> (ReplicaHosts, NodeSet) {
         self.start_attempt();
-        self.state.choose_hosts(&self.node, catalog, homes, tables).await
+        let (hosts, unavailable_homes) =
+            self.state.choose_hosts(&self.node, catalog, homes, tables).await;
+        let times =
+            unavailable_homes.iter().map(|home| self.node.find_silence_start(catalog, home));
+        if let Some(time) = times.flatten().min().filter(|&time| time < self.start_time) {
+            self.state.unavailable_since.get_or_insert(time.max(self.creation_time));
+        }
+        (hosts, unavailable_homes)
     }
 
     /// Starts an attempt that resumes the latest job on its snapshot, and returns its hosts. The

@@ -53,12 +53,14 @@ pub(crate) struct RetryState {
     failure_count: usize,
     /// The jobs that a fault has ended.
     pub abort_count: usize,
-    /// When the latest of them ended, and how many of its burst preceded it.
+    /// Those during which the link state did not change.
+    pub unexplained_abort_count: usize,
+    /// When the latest aborted job ended, and how many of its burst preceded it.
     latest_abort: Option<(Instant, usize)>,
     corruption_count: usize,
     backoff: Duration,
     /// When the current sequence of attempts that found an unavailable fragment began.
-    unavailable_since: Option<Instant>,
+    pub unavailable_since: Option<Instant>,
 }
 
 impl RetryState {
@@ -128,6 +130,7 @@ pub(crate) fn decide_retry(
         Failure::Fault(fault @ (Fault::Disconnected | Fault::LeaseExpired)) => {
             state.has_lease_expired |= fault == Fault::LeaseExpired;
             if attempt.has_started_job {
+                state.unexplained_abort_count += usize::from(!attempt.has_mesh_changed);
                 burst_delay = state.record_abort(attempt.end_time);
             }
             is_delayed = true;

@@ -41,7 +41,9 @@ const DUPLICATE_RETENTION: Duration = Duration::from_secs(60);
 /// A run's time limits count from its creation, so an older run would shorten a statement's.
 const MAX_JOINED_AGE: Duration = Duration::from_secs(1);
 /// A later attempt starts alone, in case the tables of other statements have ended the earlier ones.
-const MAX_GROUPED_ATTEMPT_COUNT: u32 = 3;
+const MAX_GROUPED_ATTEMPT_COUNT: u32 = 12;
+/// So does one after this many aborts that no change of the mesh explains.
+const MAX_UNEXPLAINED_ABORT_COUNT: usize = 3;
 
 /// The state of a session that two statements must have in common, besides their role and binding.
 #[derive(Clone, PartialEq, Eq)]
@@ -194,13 +196,14 @@ impl QueryRun<'_> {
         let SharingScope { settings, is_in_transaction_block } =
             self.request.sharing_scope.as_ref()?;
         let scope = (&*self.request.origin.role_name, settings, is_in_transaction_block);
-        (self.request.options.groups_jobs && self.attempt_count <= MAX_GROUPED_ATTEMPT_COUNT).then(
-            || GroupOptions {
-                scope: compute_digest(&encode_message(&scope)),
-                shared_work: program.list_shared_work(),
-                start_time: self.join_deadline.time.clone(),
-            },
-        )
+        let is_grouped = self.request.options.groups_jobs
+            && self.attempt_count <= MAX_GROUPED_ATTEMPT_COUNT
+            && self.retrier.count_unexplained_aborts() < MAX_UNEXPLAINED_ABORT_COUNT;
+        is_grouped.then(|| GroupOptions {
+            scope: compute_digest(&encode_message(&scope)),
+            shared_work: program.list_shared_work(),
+            start_time: self.join_deadline.time.clone(),
+        })
     }
 }
 

@@ -11,7 +11,7 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Gives a timeout between 1.5 s and 2 s.
 const MIN_SILENT_TICKS: u32 = 4;
 /// Covers the longest gap between heartbeats, 600 ms, and one retransmission.
-const SUSPICION_TIMEOUT: Duration = Duration::from_millis(850);
+pub const SUSPICION_TIMEOUT: Duration = Duration::from_millis(850);
 const MAX_EXTRA_TICKS: u32 = 16;
 /// The timeout grows by this multiple of the recent timer lateness.
 const LATENESS_FACTOR: u32 = 5;

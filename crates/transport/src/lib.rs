@@ -44,6 +44,7 @@ pub use calls::Request;
 pub use connector::{Connection, Connector, SendQueue, Stream};
 pub use credentials::NodeCredentials;
 pub use delivery::{MeshEvent, Subscription};
+pub use failure_detector::SUSPICION_TIMEOUT;
 pub use frame::MAX_FRAME_PAYLOAD_BYTES;
 pub use handshake::PROTOCOL_VERSION;
 pub use identity::{ClusterId, ClusterIdentity};

@@ -248,3 +248,18 @@ async fn refusal_advises_no_filter_that_would_empty_a_table() {
         3: SELECT id FROM counters WHERE cutwise_node = 's001' => 57P03 no other fragment of \"counters\"";
     crate::harness::check_script(&cluster, script).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_a_fragment_counts_from_the_start_of_its_silence() {
+    let cluster = start_clique(6).await;
+    sleep(Duration::from_secs(30)).await;
+    let (home, catalog) = (NodeId(5), cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot());
+    let lost_nodes = [home, catalog.get_candidates(home)[0]];
+    let coordinator = (0..).map(NodeId).find(|node| !lost_nodes.contains(node)).unwrap();
+    lost_nodes.into_iter().for_each(|node| cluster.network.isolate_node(node));
+    let start_time = Instant::now();
+    let error = cluster.run_sql(coordinator, "SELECT sum(id) FROM small").await.unwrap_err();
+    let seconds = start_time.elapsed().as_secs_f64();
+    assert!(error.message.contains("reachable for 10s"), "{error}");
+    assert!((10.0..11.0).contains(&seconds), "{seconds} s");
+}
