@@ -45,6 +45,7 @@ impl CatalogSnapshot {
             seals: BTreeMap::new(),
             recovery: Default::default(),
             replicated: Default::default(),
+            write_numbers: Default::default(),
             retired_nodes: no_nodes,
             next_table_id: TableId(1),
             access: AccessControl::default(),

@@ -9,6 +9,7 @@ mod catalog;
 mod change;
 mod confirmation;
 mod consensus;
+mod distributed_writes;
 mod dropped_tables;
 #[cfg(test)]
 mod earlier_formats;
@@ -38,6 +39,7 @@ pub use access::{AccessChange, AccessControl, Grantee, PredefinedRole};
 pub use catalog::{Catalog, CatalogConfig};
 pub use change::CatalogChange;
 pub use consensus::ReplicaConfirmation;
+pub use distributed_writes::{DistributedWrite, WriteNumbers};
 pub use identity::{
     check_adoption, has_unverified_joins, load_identity, load_stored_catalog,
     load_stored_cluster_id,

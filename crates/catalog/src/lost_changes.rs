@@ -24,6 +24,7 @@ impl CatalogSnapshot {
             *self = flooded.clone();
         }
         self.version += VERSION_MARGIN;
+        self.write_numbers.skip_lost_numbers();
         let first_id = self.next_table_id;
         self.next_table_id.0 += TABLE_ID_MARGIN;
         self.recovery.skipped_table_ids.push(first_id..self.next_table_id);

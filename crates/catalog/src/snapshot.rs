@@ -62,6 +62,8 @@ pub struct CatalogSnapshot {
     pub replicated: crate::ReplicatedTables,
     #[serde(deserialize_with = "crate::file::decode_since_version_6")]
     pub restore_points: BTreeMap<String, crate::RestorePoint>,
+    #[serde(deserialize_with = "crate::file::decode_since_version_6")]
+    pub write_numbers: crate::WriteNumbers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cutwise_runtime::encode_message;
-use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{AccessChange, CatalogChange, CatalogSnapshot, NameLocks, View};
+use crate::{AccessChange, CatalogChange, CatalogSnapshot, DistributedWrite, NameLocks, View};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchemaTransaction {
@@ -24,7 +24,7 @@ pub struct SchemaTransaction {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PreparedTransaction {
     transaction: SchemaTransaction,
-    /// The node of the transaction's session, which is the home of its rows.
+    /// The node of the transaction's session.
     pub coordinator: NodeId,
     pub(crate) locks: NameLocks,
     /// The ids of the tables that it creates, in order.
@@ -32,6 +32,9 @@ pub struct PreparedTransaction {
     /// Once set, the transaction commits if and only if the coordinator's fragment of this unnamed
     /// table gets a row. That row is in the log entry of the transaction's other rows.
     pub marker_table: Option<TableId>,
+    /// Set if the rows are on other homes than the coordinator, and depend on this transaction's outcome.
+    #[serde(deserialize_with = "crate::file::decode_since_version_6")]
+    pub distributed_write: Option<DistributedWrite>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +52,12 @@ pub enum TransactionStep {
     /// Has no effect unless `is_delegated` agrees with the transaction's state.
     Abort {
         is_delegated: bool,
+    },
+    /// Makes a prepared transaction a [`DistributedWrite`]. Fails with 40001 while another has one of `tables`.
+    Distribute {
+        tables: BTreeSet<TableId>,
+        new_table_homes: NodeSet,
+        has_priority: bool,
     },
 }
 
@@ -82,12 +91,17 @@ pub(crate) fn create_conflict_error(name: &str) -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, message)
 }
 
-fn create_aborted_error() -> Error {
+pub(crate) fn create_aborted_error() -> Error {
     let message = "the transaction was rolled back while its node was unreachable";
     Error::new(SqlState::SERIALIZATION_FAILURE, message)
 }
 
 impl CatalogSnapshot {
+    /// Fails with 40001 if the transaction `id`, which has not committed, is no longer prepared.
+    pub fn get_prepared_transaction(&self, id: u64) -> Result<&PreparedTransaction> {
+        self.prepared_transactions.get(&id).ok_or_else(create_aborted_error)
+    }
+
     /// Returns this version as `transaction` sees it, with its new tables numbered from `first_id`.
     pub fn preview_transaction(
         &self,
@@ -123,8 +137,12 @@ impl CatalogSnapshot {
                 let prepared = self.prepared_transactions.remove(&id);
                 let prepared = prepared.ok_or_else(create_aborted_error)?;
                 // A removal does not count the rows of tables that have no name yet.
-                if self.leaving_nodes.contains(prepared.coordinator) {
-                    let name = self.topology.get_name(prepared.coordinator);
+                let writes = prepared.distributed_write.iter();
+                let homes = writes.flat_map(|write| write.new_table_homes.iter());
+                if let Some(home) = homes.chain([prepared.coordinator]).find(|&home| {
+                    self.leaving_nodes.contains(home) || !self.topology.contains(home)
+                }) {
+                    let name = self.topology.get_name(home);
                     let message = format!("node {name} is being removed from the cluster");
                     return Err(Error::new(SqlState::UNAVAILABLE, message));
                 }
@@ -135,6 +153,12 @@ impl CatalogSnapshot {
                     &prepared.locks.redefined_names,
                 )?;
                 self.next_table_id = next_id;
+                if let Some(write) = prepared.distributed_write {
+                    self.write_numbers.record_commit(write.number);
+                }
+            }
+            TransactionStep::Distribute { tables, new_table_homes, has_priority } => {
+                self.distribute_transaction(id, tables, new_table_homes, *has_priority)?
             }
             TransactionStep::Abort { is_delegated } => {
                 self.prepared_transactions.retain(|&other_id, prepared| {
@@ -181,8 +205,14 @@ impl CatalogSnapshot {
                 CatalogChange::Access(CheckAdministrator { .. } | CheckVerifier { .. })
             )
         });
-        let prepared =
-            PreparedTransaction { transaction, coordinator, locks, table_ids, marker_table: None };
+        let prepared = PreparedTransaction {
+            transaction,
+            coordinator,
+            locks,
+            table_ids,
+            marker_table: None,
+            distributed_write: None,
+        };
         self.prepared_transactions.insert(id, prepared);
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Commits a write set. Its rows are one log entry.
+//! Commits a write set. Its rows on this node are one log entry.
 
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
@@ -70,12 +70,15 @@ impl Session {
         if !self.transaction.writes.ddl.changes.is_empty() {
             return Box::pin(self.commit_schema_changes(progress)).await;
         }
+        if self.is_distributed() {
+            return Box::pin(self.commit_distributed_writes(progress)).await;
+        }
         if self.transaction.writes.tables.is_empty() {
             return Ok(());
         }
         let staged_writes = self.stage_writes().await?;
         self.announce_inserts();
-        self.append_writes(staged_writes, None, progress).await
+        self.append_writes(staged_writes, None, None, progress).await
     }
 
     /// A `DROP` does not wait for a sealed home, whose pending entries are confirmed when it returns.
@@ -135,14 +138,15 @@ impl Session {
         Ok(staged_writes)
     }
 
-    /// Logs `staged_writes` and waits for their acknowledgement. A transaction with DDL is `prepared`.
+    /// Logs `staged_writes` and waits for their acknowledgement. A transaction with DDL or several
+    /// homes is `prepared`.
     pub(crate) async fn append_writes(
         &mut self,
         staged_writes: Vec<StagedWrite>,
-        prepared: Option<(&PreparedTransaction, &mut CommitRegistration)>,
+        prepared: Option<&PreparedTransaction>,
+        registration: Option<&mut CommitRegistration>,
         progress: &mut Progress,
     ) -> Result<()> {
-        let (prepared, registration) = prepared.unzip();
         let tables = Vec::from_iter(staged_writes.iter().map(|write| write.schema.id));
         self.wait_for_table_locks(&tables).await?;
         let retry_locks = self.transaction.retry_locks.as_ref();
@@ -188,7 +192,11 @@ impl Session {
         }
         let replacements = self.node.table_locks.claim_replacements(&self.transaction.writes)?;
         progress.is_in_flight = prepared.is_none() || marker_table.is_some();
-        let pending_write = guard.append().await?;
+        let pending_write = match prepared.and_then(|prepared| prepared.distributed_write.as_ref())
+        {
+            Some(write) => guard.prepare(write.number).await?,
+            None => guard.append().await?,
+        };
         if let Some(registration) = registration {
             registration.lacks_entry = false;
         }
@@ -231,7 +239,7 @@ impl Session {
             .unwrap_or(error)
     }
 
-    fn classify_commit_error(&self, error: Error, progress: &Progress) -> Error {
+    pub(crate) fn classify_commit_error(&self, error: Error, progress: &Progress) -> Error {
         let is_unknown = progress.is_in_flight
             && [SqlState::OUTCOME_UNKNOWN, SqlState::CANCELLED].contains(&error.state);
         let table_names: Vec<_> = self
@@ -243,7 +251,9 @@ impl Session {
             .collect();
         let outcome = match (progress.is_committed, is_unknown) {
             (true, _) => "committed, but may not have reached every node",
-            (false, true) if table_names.is_empty() => "has an unknown outcome",
+            (false, true) if table_names.is_empty() || self.is_distributed() => {
+                "has an unknown outcome"
+            }
             (false, true) => &describe_unknown_outcome(&self.node.get_name()),
             (false, false) if error.state == SqlState::OUTCOME_UNKNOWN => {
                 let context = "the transaction was rolled back after a step of its commit failed";

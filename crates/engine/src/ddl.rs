@@ -12,7 +12,7 @@ use cutwise_types::{Error, Result, TableId};
 use crate::foreign_keys::build_key_removals;
 use crate::retention::may_lack_unit;
 use crate::roles::{build_access_changes, describe_kept_privilege};
-use crate::routing::find_home_node;
+use crate::routing::{create_mixed_ddl_error, find_home_node};
 use crate::settings::HOME;
 use crate::write_set::TableWrites;
 use crate::{Session, StatementResult};
@@ -33,8 +33,10 @@ impl Session {
         {
             find_home_node(&self.bound_catalog, value)?;
         }
-        if self.get_routed_home().is_some() {
-            return Err(Error::unsupported("DDL in a transaction that writes to another node"));
+        if !self.transaction.writes.routed_tables.is_empty()
+            && !self.list_written_tables().is_empty()
+        {
+            return Err(create_mixed_ddl_error());
         }
         if let Statement::ReplaceTable { old, new } = &statement {
             self.check_earlier_writes(old)?;

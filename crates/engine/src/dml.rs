@@ -7,16 +7,16 @@ use cutwise_algebra::Plan;
 use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_operators::{LocalContext, stream_local};
 use cutwise_runtime::run_compute;
-use cutwise_sql::{CopyIn, Insert, InsertHome, Modification, OnConflict, Returning};
-use cutwise_types::{Batch, Column, Error, Result, SqlState, TableSchema};
+use cutwise_sql::{CopyIn, Insert, InsertHome, Modification, ModifiedHomes, OnConflict, Returning};
+use cutwise_types::{Batch, Column, Error, NodeSet, Result, SqlState, TableSchema, Value};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use roaring::RoaringTreemap;
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::routing::{Operation, encode_rows};
+use crate::routing::{ChangeKind, Operation, encode_rows};
 use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
-use crate::upsert::upsert_rows;
+use crate::upsert::{build_key_lookup, upsert_rows};
 use crate::write_set::TableWrites;
 use crate::{Session, StatementResult};
 
@@ -39,13 +39,28 @@ impl Session {
             let row_count = self.insert_batches(&table, batches).await?;
             return Ok(StatementResult::from_tag(format!("INSERT 0 {row_count}")));
         }
+        // A repeated upsert may have one home, which then locks its table.
+        let is_repeated_upsert = self.transaction.retry_locks.is_some()
+            && matches!(on_conflict, Some(OnConflict::DoUpdate { .. }));
+        if target == InsertHome::Column
+            && !is_repeated_upsert
+            && !self.is_local_plan(&source)
+            && table.id < FIRST_TEMPORARY_TABLE_ID
+        {
+            let rows = self.place_source(source).await?;
+            let kind = ChangeKind::Insert(on_conflict);
+            return self.distribute_rows(&[table], kind, rows, returning).await;
+        }
         let mut rows = self.evaluate_source(source).await?;
-        let home = match target {
-            InsertHome::Connected => Some(self.node.get_id()),
-            InsertHome::Fixed(home) => Some(home),
-            InsertHome::Column => {
-                let names = rows.columns.pop().expect("the source has the column of homes");
-                self.find_row_home(&table, &names).await?
+        let home = match self.choose_row_homes(&table, target, &mut rows).await? {
+            ModifiedHomes::None => None,
+            ModifiedHomes::One(home) => Some(home),
+            ModifiedHomes::Several => {
+                if is_repeated_upsert {
+                    self.claim_priority([table.id].into()).await?;
+                }
+                let (kind, rows) = (ChangeKind::Insert(on_conflict), self.place_rows(rows).await?);
+                return self.distribute_rows(&[table], kind, rows, returning).await;
             }
         };
         rows = self.remove_repeated_rows(&earlier_rows, rows, on_conflict.is_some()).await?;
@@ -69,12 +84,59 @@ impl Session {
         self.build_result("INSERT 0", rows, returning).await
     }
 
+    /// With [`InsertHome::Column`], the last column of `rows` names their homes. Only `Several` leaves
+    /// them such a column.
+    async fn choose_row_homes(
+        &mut self,
+        table: &TableSchema,
+        target: InsertHome,
+        rows: &mut Batch,
+    ) -> Result<ModifiedHomes> {
+        let homes = match target {
+            InsertHome::Connected => NodeSet::single(self.node.get_id()),
+            InsertHome::Fixed(home) => NodeSet::single(home),
+            InsertHome::Column => {
+                self.find_row_homes(table, &rows.columns[table.columns.len()]).await?
+            }
+        };
+        let Some(home) = homes.first() else {
+            rows.columns.truncate(table.columns.len());
+            return Ok(ModifiedHomes::None);
+        };
+        // Only a distributed write can name a table that no other node knows.
+        let is_new_table =
+            table.id >= FIRST_PROVISIONAL_TABLE_ID && self.select_home(table, home)?;
+        if homes.len() == 1 && !is_new_table {
+            rows.columns.truncate(table.columns.len());
+            return Ok(ModifiedHomes::One(home));
+        }
+        if target != InsertHome::Column {
+            let name = Value::Text(self.bound_catalog.topology.get_name(home).into());
+            rows.columns.push(Arc::new(Column::repeat(&name, rows.row_count)));
+        }
+        Ok(ModifiedHomes::Several)
+    }
+
     pub(crate) async fn execute_modification(
         &mut self,
         modification: Modification,
         is_update: bool,
     ) -> Result<StatementResult> {
-        let rows = match modification.home {
+        // A home sees only its own uncommitted writes.
+        let can_run_on = |home| {
+            home == self.node.get_id()
+                || modification.table.id < FIRST_PROVISIONAL_TABLE_ID
+                    && self.list_written_homes(&modification.plan).is_subset(&NodeSet::single(home))
+        };
+        let home = match modification.homes {
+            ModifiedHomes::None => None,
+            ModifiedHomes::One(home) if can_run_on(home) => Some(home),
+            _ => {
+                let kind = if is_update { ChangeKind::Update } else { ChangeKind::Delete };
+                return Box::pin(self.distribute_modifications(vec![modification], kind)).await;
+            }
+        };
+        let rows = match home {
             Some(home) if self.select_home(&modification.table, home)? => {
                 let Modification { table, plan, returning, .. } = modification;
                 let plan = self.inline_provisional_tables(plan).await?;
@@ -104,8 +166,14 @@ impl Session {
 
     pub(crate) async fn execute_truncate(
         &mut self,
-        deletes: Vec<Modification>,
+        mut deletes: Vec<Modification>,
     ) -> Result<StatementResult> {
+        if !deletes.iter().all(|delete| self.is_local_plan(&delete.plan)) {
+            let is_stored =
+                |delete: &mut Modification| delete.table.id < FIRST_PROVISIONAL_TABLE_ID;
+            let stored_deletes = deletes.extract_if(.., is_stored).collect();
+            Box::pin(self.distribute_modifications(stored_deletes, ChangeKind::Truncate)).await?;
+        }
         for delete in &deletes {
             self.select_home(&delete.table, self.node.get_id())?;
         }
@@ -137,16 +205,23 @@ impl Session {
                 Some(position) => batch.columns[position].clone(),
                 None => Arc::new(Column::repeat(default, batch.row_count)),
             };
-        let rows = Batch::new(
-            copy.default_row.iter().enumerate().map(build_column).collect(),
+        let names = copy.find_home_field().map(|index| batch.columns[index].clone());
+        let mut rows = Batch::new(
+            copy.default_row.iter().enumerate().map(build_column).chain(names).collect(),
             batch.row_count,
         );
         let interruption = self.wait_for_interruption();
         let buffering = async {
-            let home = match copy.find_home_field() {
-                Some(index) => self.find_row_home(&copy.table, &batch.columns[index]).await?,
-                None if let InsertHome::Fixed(home) = copy.home => Some(home),
-                None => Some(self.node.get_id()),
+            let home = match self.choose_row_homes(&copy.table, copy.home, &mut rows).await? {
+                ModifiedHomes::None => None,
+                ModifiedHomes::One(home) => Some(home),
+                ModifiedHomes::Several => {
+                    let (tables, rows) = ([copy.table.clone()], self.place_rows(rows).await?);
+                    return self
+                        .distribute_rows(&tables, ChangeKind::Copy, rows, None)
+                        .await
+                        .map(drop);
+                }
             };
             let earlier_rows =
                 self.find_earlier_rows(&copy.table, copy.home, &copy.default_row).await;
@@ -223,7 +298,7 @@ impl Session {
 
     /// A node with an old disk may bind a statement before it knows every node. Its catalog is
     /// current once it has read a fragment.
-    fn check_nodes_are_known(&self) -> Result<()> {
+    pub(crate) fn check_nodes_are_known(&self) -> Result<()> {
         let current_nodes = self.node.catalog.get_snapshot().list_started_nodes();
         if !current_nodes.is_subset(&self.bound_catalog.list_started_nodes()) {
             let message = "a node was added to the cluster during the statement";
@@ -247,7 +322,7 @@ impl Session {
         Ok(rows)
     }
 
-    async fn delete_rows(
+    pub(crate) async fn delete_rows(
         &mut self,
         table: &Arc<TableSchema>,
         replacement_count: Option<u64>,
@@ -312,10 +387,11 @@ impl Session {
             return Ok(rows);
         }
         // A check of keys needs no other column, and may follow other effects of its statement.
+        let lookup = build_key_lookup(table, &rows, on_conflict.as_ref());
+        let fragments = self.pin_committed_rows(&[table.id], lookup.as_ref()).await;
         let mut fragments = match on_conflict {
-            Some(_) => self.read_committed_fragments(&[table.id]).await?,
-            None => (self.pin_committed_fragments(&[table.id]).await)
-                .map_err(|error| self.convert_drop_error(error))?,
+            Some(_) => self.check_read_fragments(&[table.id], fragments)?,
+            None => fragments.map_err(|error| self.convert_drop_error(error))?,
         };
         let committed = fragments.remove(&table.id).unwrap_or_default();
         self.transaction.has_upsert |=
@@ -334,8 +410,8 @@ impl Session {
     ) -> Result<StatementResult> {
         let mut result = StatementResult::from_tag(format!("{command} {}", rows.row_count));
         if let Some(returning) = returning {
-            let Returning { exprs, columns } = returning.with_home(&self.node.get_name());
-            let batch = run_compute(move || project_rows(&exprs, &rows)).await?;
+            let columns = returning.columns.clone();
+            let batch = project_returning(returning, &self.node.get_name(), rows).await?;
             result.rows = Some(self.hold_rows(columns, batch)?);
         }
         Ok(result)
@@ -375,7 +451,7 @@ impl Session {
     }
 }
 
-fn iter_row_ids(column: &Column) -> impl Iterator<Item = u64> {
+pub fn iter_row_ids(column: &Column) -> impl Iterator<Item = u64> {
     column.iter().filter_map(|row_id| Some(row_id.as_integer()? as u64))
 }
 
@@ -403,6 +479,15 @@ pub fn check_not_null(table: &TableSchema, rows: &Batch) -> Result<()> {
             ),
         )),
     }
+}
+
+pub async fn project_returning(
+    returning: Returning,
+    home_name: &str,
+    rows: Batch,
+) -> Result<Batch> {
+    let exprs = returning.with_home(home_name).exprs;
+    run_compute(move || project_rows(&exprs, &rows)).await
 }
 
 /// Evaluates `exprs`, in which `ColumnId(i)` is column `i` of `rows`.

@@ -14,6 +14,7 @@ mod command;
 mod commit;
 mod cursors;
 mod ddl;
+mod distributed_commit;
 mod diverged_tables;
 mod dml;
 mod dropped_tables;

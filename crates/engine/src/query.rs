@@ -14,6 +14,7 @@ use cutwise_query::{
 use cutwise_runtime::{Reservation, run_compute};
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::Query;
+use cutwise_storage::KeyLookup;
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId, Value};
 use parking_lot::Mutex;
 
@@ -33,6 +34,15 @@ const MAX_INLINED_VALUE_COUNT: usize = 1 << 22;
 const INLINED_ROW_COPY_COUNT: usize = 6;
 /// Stands for no limit, and still leaves room for arithmetic on instants.
 const UNLIMITED_TIME: Duration = Duration::from_secs(365 * 86_400);
+
+/// Where a query leaves its rows.
+pub(crate) enum RowPlacement {
+    Coordinator,
+    /// Spooled rows may replace those of the batch.
+    Spool(ExportOptions),
+    /// The result is then a [directory](cutwise_query::decode_row_directory).
+    Ranks,
+}
 
 impl Session {
     pub(crate) async fn run_query(&mut self, query: Query) -> Result<ResultSet> {
@@ -109,17 +119,16 @@ impl Session {
         plan: Plan,
         records_reads: bool,
     ) -> Result<Batch> {
-        Ok(self.run_in_mesh(plan, records_reads, None).await?.0)
+        Ok(self.run_in_mesh(plan, records_reads, RowPlacement::Coordinator).await?.0)
     }
 
-    /// With `export`, spooled rows may replace those of the batch.
     pub(crate) async fn run_in_mesh(
         &mut self,
         plan: Plan,
         records_reads: bool,
-        export: Option<ExportOptions>,
+        placement: RowPlacement,
     ) -> Result<(Batch, Option<SpooledRows>)> {
-        if let Some(home) = self.find_query_home(&plan) {
+        if let Some(home) = self.find_query_home(&plan)? {
             let plan = self.inline_provisional_tables(plan).await?;
             return Ok((Box::pin(self.forward_query(home, plan)).await?, None));
         }
@@ -136,7 +145,14 @@ impl Session {
         let sharing_scope = self.find_sharing_scope(&tables).filter(|_| !records_reads);
         let mut request = QueryRequest { sharing_scope, ..self.build_request(plan).await? };
         request.options.narrows_fences = request.options.skips_unread_writes;
-        (request.options.summarizes_rows, request.options.export) = (records_reads, export);
+        request.options.summarizes_rows = records_reads;
+        match placement {
+            RowPlacement::Coordinator => {}
+            RowPlacement::Spool(export) => request.options.export = Some(export),
+            RowPlacement::Ranks => {
+                (request.options.planner.keeps_rows_in_place, request.sharing_scope) = (true, None)
+            }
+        }
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
         let (bound, view_names) = (request.catalog.clone(), request.view_names.clone());
         let query = self.node.executor.run_query(request);
@@ -203,7 +219,16 @@ impl Session {
         &mut self,
         tables: &[TableId],
     ) -> Result<BTreeMap<TableId, TableSnapshot>> {
-        let snapshots = match self.pin_committed_fragments(tables).await {
+        let snapshots = self.pin_committed_fragments(tables).await;
+        self.check_read_fragments(tables, snapshots)
+    }
+
+    pub(crate) fn check_read_fragments(
+        &mut self,
+        tables: &[TableId],
+        snapshots: Result<BTreeMap<TableId, TableSnapshot>>,
+    ) -> Result<BTreeMap<TableId, TableSnapshot>> {
+        let snapshots = match snapshots {
             Err(error) if error.state != SqlState::UNDEFINED_TABLE => return Err(error),
             result => result,
         };
@@ -232,6 +257,15 @@ impl Session {
         &mut self,
         tables: &[TableId],
     ) -> Result<BTreeMap<TableId, TableSnapshot>> {
+        self.pin_committed_rows(tables, None).await
+    }
+
+    /// With a `lookup` in the only one of `tables`, the result is valid only for its keys.
+    pub(crate) async fn pin_committed_rows(
+        &mut self,
+        tables: &[TableId],
+        lookup: Option<&KeyLookup>,
+    ) -> Result<BTreeMap<TableId, TableSnapshot>> {
         if tables.iter().any(|&table| self.is_replicated(table)) {
             return Box::pin(self.pin_with_replicated_tables(tables)).await;
         }
@@ -249,9 +283,13 @@ impl Session {
             locks.read_tables.extend(&tables);
             let mut guard = self.node.begin_write().await?;
             for &table in &tables {
-                snapshots.insert(table, guard.get_snapshot(table).await?);
+                snapshots
+                    .extend(guard.find_snapshot(table, lookup).await?.map(|rows| (table, rows)));
             }
-        } else if !tables.is_empty() {
+        }
+        if tables.iter().any(|table| !snapshots.contains_key(table)) {
+            // A wait for the outcome of a write to several homes must not block other writers.
+            self.release_retry_locks().await?;
             let (timeout, catalog) = (
                 self.get_settings().get_duration(UNAVAILABLE_TIMEOUT),
                 self.node.catalog.get_snapshot(),
@@ -261,13 +299,17 @@ impl Session {
                 let names: Vec<_> = schemas.map(|schema| schema.name.as_str()).collect();
                 error.add_context(format_args!("cannot read {}", names.join(", ")))
             };
-            snapshots = self
-                .node
-                .store
-                .pin_own_tables(&tables, timeout)
-                .await
-                .map_err(name_tables)?
-                .snapshots;
+            let store = &self.node.store;
+            snapshots = match lookup {
+                Some(lookup) => [(
+                    lookup.table,
+                    store.pin_own_keys(lookup, timeout).await.map_err(name_tables)?,
+                )]
+                .into(),
+                None => {
+                    store.pin_own_tables(&tables, timeout).await.map_err(name_tables)?.snapshots
+                }
+            };
         }
         if !snapshots.is_empty() {
             self.add_loss_warning(&NodeSet::single(self.node.get_id()), &NodeSet::new());
@@ -365,7 +407,7 @@ impl Session {
         let transaction = &self.transaction;
         let is_shared = self.get_settings().has_value(QUERY_SHARING, "on")
             && transaction.writes.is_empty()
-            && transaction.routed.is_none()
+            && transaction.routed.is_empty()
             && transaction.retry_locks.is_none()
             && !transaction.is_repeatable_read
             && tables.iter().all(|&table| table < FIRST_PROVISIONAL_TABLE_ID);

@@ -111,6 +111,13 @@ async fn expire_rows(
             node.catalog.refresh().await?;
         }
         let _guard = node.table_locks.try_lock_for_expiry(table.id)?;
+        let current = node.catalog.get_snapshot();
+        if current.iterate_distributed_writes().any(|(_, write)| write.tables.contains(&table.id)) {
+            return Err(Error::new(
+                SqlState::UNAVAILABLE,
+                "a write to several homes is in progress",
+            ));
+        }
         is_retry = match session.run_sql("COMMIT").await {
             Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && !is_retry => true,
             Ok(_) if tag == format!("DELETE {max_row_count}") => false,

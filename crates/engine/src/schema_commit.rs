@@ -5,13 +5,16 @@
 //! | Writes no rows and redefines no name | `Apply` | That change |
 //! | Writes no table that exists | `Prepare`, the rows, `Commit` | `Commit`, which names the tables |
 //! | Writes a table that exists | `Prepare`, `Delegate`, the rows, `Commit` | The log entry of the rows |
+//! | Writes new tables on other nodes | Those of [a distributed write](crate::distributed_commit) | `Commit` |
 //!
 //! A transaction that redefines a name confirms its locks and validates after `Prepare`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cutwise_catalog::{CatalogSnapshot, NameLocks, SchemaTransaction, TransactionStep};
+use cutwise_catalog::{
+    CatalogChange, CatalogSnapshot, NameLocks, SchemaTransaction, TransactionStep,
+};
 use cutwise_types::{Error, Result, SqlState};
 use tokio::time::{Instant, timeout_at};
 
@@ -21,6 +24,7 @@ use crate::commit::Progress;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::redefinitions::Redefinitions;
 use crate::replicated::list_written_names;
+use crate::routing::create_mixed_ddl_error;
 use crate::settings::UNAVAILABLE_TIMEOUT;
 
 impl Session {
@@ -29,16 +33,22 @@ impl Session {
         let mut registration = CommitRegistration::new(&self.node);
         let id = registration.id;
         let buffered_writes = self.transaction.writes.tables.clone();
-        let staged_writes = self.stage_writes().await?;
+        let is_distributed = self.is_distributed();
+        let staged_writes = match is_distributed {
+            true if !self.list_written_tables().is_empty() => return Err(create_mixed_ddl_error()),
+            true => self.stage_on_homes().await.map(|()| Vec::new())?,
+            false => self.stage_writes().await?,
+        };
         self.replay_ddl()?;
         self.check_new_references()?;
         let writes = &self.transaction.writes;
         let redefinitions =
             Redefinitions::find(&self.get_base_catalog(), &self.get_catalog(), &self.transaction);
         let has_rows = !writes.tables.is_empty();
-        if redefinitions.names.is_empty() && !has_rows {
+        if redefinitions.names.is_empty() && !has_rows && !is_distributed {
             progress.is_in_flight = true;
-            let catalog = self.propose_after_conflicts(id, TransactionStep::Apply).await?;
+            let build_change = |ddl| TransactionStep::Apply(ddl).apply_to(id);
+            let catalog = self.propose_after_conflicts(build_change).await?;
             self.record_schema_commit(progress);
             return self.propagate_transaction(id, catalog.version).await;
         }
@@ -51,12 +61,15 @@ impl Session {
             drop(self.node.begin_write().await?);
         }
         let coordinator = self.node.get_id();
-        let build_step = |transaction| TransactionStep::Prepare {
-            transaction,
-            coordinator,
-            locks: locks.clone(),
+        let distribution = is_distributed.then(|| self.build_distribution(BTreeSet::new(), false));
+        let build_change = |transaction| {
+            let step = TransactionStep::Prepare { transaction, coordinator, locks: locks.clone() };
+            match distribution.clone() {
+                Some(next) => CatalogChange::Batch(vec![step.apply_to(id), next.apply_to(id)]),
+                None => step.apply_to(id),
+            }
         };
-        let mut catalog = self.propose_after_conflicts(id, build_step).await?;
+        let mut catalog = self.propose_after_conflicts(build_change).await?;
         self.transaction.prepared_id = Some(id);
         if !redefinitions.names.is_empty() {
             // The validation of a key reads the rows that staging took out of the write set.
@@ -68,13 +81,11 @@ impl Session {
             registration.lacks_entry = true;
             catalog = self.node.catalog.propose(TransactionStep::Delegate.apply_to(id)).await?;
         }
-        if has_rows {
-            let prepared = catalog.prepared_transactions.get(&id).ok_or_else(|| {
-                let message = "the transaction was rolled back while its node was unreachable";
-                Error::new(SqlState::SERIALIZATION_FAILURE, message)
-            })?;
-            self.append_writes(staged_writes, Some((prepared, &mut registration)), progress)
-                .await?;
+        if is_distributed {
+            self.prepare_on_homes(id).await?;
+        } else if has_rows {
+            let prepared = Some(catalog.get_prepared_transaction(id)?);
+            self.append_writes(staged_writes, prepared, Some(&mut registration), progress).await?;
         }
         if is_delegated {
             self.record_schema_commit(progress);
@@ -111,15 +122,14 @@ impl Session {
         locks
     }
 
-    /// Proposes the first step of the transaction `id`, and again whenever a prepared transaction
+    /// Proposes the first step of the transaction, and again whenever a prepared transaction
     /// that prevented it has ended.
-    async fn propose_after_conflicts(
+    pub(crate) async fn propose_after_conflicts(
         &mut self,
-        id: u64,
-        build_step: impl Fn(SchemaTransaction) -> TransactionStep,
+        build_change: impl Fn(SchemaTransaction) -> CatalogChange,
     ) -> Result<Arc<CatalogSnapshot>> {
         let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
-        let build_change = |ddl: &SchemaTransaction| build_step(ddl.clone()).apply_to(id);
+        let build_change = |ddl: &SchemaTransaction| build_change(ddl.clone());
         loop {
             let change = build_change(&self.transaction.writes.ddl);
             let error = match self.node.catalog.propose(change).await {

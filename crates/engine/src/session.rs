@@ -394,8 +394,7 @@ impl Session {
                 (self.omits_optional_barriers, needs_barriers) = (false, true);
                 self.is_binding_outdated = true;
             }
-            let may_have_committed =
-                self.transaction.routed.as_ref().is_some_and(|routed| routed.may_have_committed());
+            let may_have_committed = self.transaction.routed.may_have_committed();
             match self.node_selection.get_next_excluded_homes() {
                 _ if restart_count >= MAX_RESTART_COUNT || may_have_committed => return outcome,
                 Some(homes) => self.excluded_homes = homes,
@@ -416,9 +415,8 @@ impl Session {
         (transaction.bulk_loads)
             .retain(|id, _| writes.tables.get(id).is_some_and(|table| table.is_spilled));
         transaction.writes = writes;
-        if let Some((routed, id)) = transaction.routed.as_mut().zip(self.barrier_free_savepoint_id)
-        {
-            routed.record_rollback(id);
+        if let Some(id) = self.barrier_free_savepoint_id {
+            transaction.routed.record_rollback(id);
         }
     }
 
@@ -545,9 +543,10 @@ impl Session {
             let message = "cannot write in a read-only transaction";
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
         }
+        // A statement that is bound again releases its earlier locks first.
+        self.transaction.retry_locks.take_if(|_| is_retry);
+        self.yield_to_priority(&statement).await;
         if is_retry {
-            // A statement that is bound again releases its earlier locks first.
-            self.transaction.retry_locks = None;
             self.transaction.retry_locks =
                 Some(self.node.table_locks.lock_for_retry(&statement).await);
         }
@@ -579,8 +578,21 @@ impl Session {
             Statement::SetTopology { json, is_forced } => {
                 self.set_topology(json, is_forced).await?
             }
-            Statement::CreateFilledTable { schema, if_not_exists, is_temporary, source } => {
-                self.create_filled_table(schema, if_not_exists, is_temporary, source).await?
+            Statement::CreateFilledTable {
+                schema,
+                if_not_exists,
+                is_temporary,
+                source,
+                has_home_column,
+            } => {
+                self.create_filled_table(
+                    schema,
+                    if_not_exists,
+                    is_temporary,
+                    source,
+                    has_home_column,
+                )
+                .await?
             }
             Statement::DropTemporaryTables(tables) => self.drop_temporary_tables(tables),
             ddl => self.execute_ddl(ddl).await?,

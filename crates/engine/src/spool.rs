@@ -10,6 +10,7 @@ use cutwise_types::{Batch, DataType, Result};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 
+use crate::query::RowPlacement;
 use crate::result::check_local_times;
 use crate::settings::{FORCE_EXPORT, MAX_QUERY_TIME, PRIORITY};
 use crate::{ResultSet, Session};
@@ -113,7 +114,7 @@ impl Session {
         let (export, records_reads) = (self.build_export_options(), self.transaction.has_run_ddl);
         let share = export.share;
         let (batch, spooled_rows) =
-            self.run_in_mesh(query.plan, records_reads, Some(export)).await?;
+            self.run_in_mesh(query.plan, records_reads, RowPlacement::Spool(export)).await?;
         let mut result = self.hold_rows(query.columns, batch)?;
         if let Some(rows) = spooled_rows {
             let (range, memory) = (0..rows.count_rows(), self.node.resources.memory.clone());

@@ -151,7 +151,7 @@ impl TableLocks {
         self.get_lock(LockKey::Expiry(table)).try_write_owned().map_err(|_| {
             Error::new(
                 SqlState::UNAVAILABLE,
-                "an open transaction deletes all rows of the fragment",
+                "an open transaction deletes all rows of the fragment, or rows of several homes",
             )
         })
     }

@@ -13,6 +13,7 @@ use futures::{StreamExt, stream};
 
 use crate::activity::SharedReservation;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::routing::ChangeKind;
 use crate::write_set::TableWrites;
 use crate::{Session, StatementResult};
 
@@ -45,6 +46,7 @@ impl Session {
         if_not_exists: bool,
         is_temporary: bool,
         source: Option<Plan>,
+        has_home_column: bool,
     ) -> Result<StatementResult> {
         if source.is_some() && self.has_relation(&schema.name, is_temporary).await? {
             return match if_not_exists {
@@ -53,7 +55,12 @@ impl Session {
             };
         }
         // The query runs first, because it may start the statement again.
+        let mut placed_rows = None;
         let batches = match source {
+            Some(plan) if has_home_column => {
+                placed_rows = Some(self.place_source(plan).await?);
+                None
+            }
             Some(plan) => Some(match self.stream_source(&plan).await? {
                 Some(batches) => batches,
                 None => stream::iter([Ok(self.evaluate_source(plan).await?)]).boxed(),
@@ -69,6 +76,11 @@ impl Session {
             }
         };
         match (creation, batches) {
+            (Ok(table), _) if let Some(rows) = placed_rows => {
+                let result =
+                    self.distribute_rows(&[table], ChangeKind::Insert(None), rows, None).await?;
+                Ok(StatementResult::from_tag(result.tag.replace("INSERT 0", "SELECT")))
+            }
             (Ok(table), Some(batches)) => {
                 let row_count = self.insert_batches(&table, batches).await?;
                 Ok(StatementResult::from_tag(format!("SELECT {row_count}")))

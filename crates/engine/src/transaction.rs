@@ -12,8 +12,10 @@ use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSche
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedRwLockReadGuard;
 
+use crate::abandoned_transactions::CommitRegistration;
 use crate::activity::SharedReservation;
-use crate::routing::RoutedTransaction;
+use crate::commit::StagedWrite;
+use crate::routing::RemoteSessions;
 use crate::settings::{
     DEFAULT_READ_ONLY, MAX_QUERY_TIME, READ_ONLY, Settings, find_definition, format_boolean,
     list_definitions,
@@ -43,7 +45,11 @@ pub struct Transaction {
     pub writes: WriteSet,
     /// The memory of `writes`.
     pub reservation: Option<SharedReservation>,
-    pub routed: Option<RoutedTransaction>,
+    pub routed: RemoteSessions,
+    /// Set once the catalog may have numbered the transaction as a write to several homes.
+    pub registration: Option<CommitRegistration>,
+    /// This node's part of such a write, from its staging until it is prepared.
+    pub staged_writes: Vec<StagedWrite>,
     pub bulk_loads: BTreeMap<TableId, BulkLoad>,
     pub retry_locks: Option<RetryLocks>,
     /// Suspend row expiry in the fragments that the transaction may replace.
@@ -212,7 +218,7 @@ impl Session {
         transaction.status = TransactionStatus::Active;
         let id = transaction.savepoints[index].id;
         transaction.restored_savepoint_id = Some(id);
-        transaction.routed.iter_mut().for_each(|routed| routed.record_rollback(id));
+        transaction.routed.record_rollback(id);
         self.roll_back_cursors(id);
         Ok(StatementResult::from_tag("ROLLBACK"))
     }

@@ -6,12 +6,37 @@ use cutwise_expression::Expr;
 use cutwise_runtime::check_cancellation;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::OnConflict;
-use cutwise_storage::create_duplicate_key_error;
-use cutwise_types::{Batch, Error, Result, SqlState, Value, compare_rows, hash_rows};
+use cutwise_storage::{KeyLookup, create_duplicate_key_error};
+use cutwise_types::{Batch, Error, Result, SqlState, TableSchema, Value, compare_rows, hash_rows};
 use hashbrown::HashTable;
 
 use crate::dml::{check_not_null, project_rows};
 use crate::write_set::TableWrites;
+
+/// Returns the only keys that [`upsert_rows`] looks up, unless `on_conflict` assigns others.
+pub fn build_key_lookup(
+    table: &TableSchema,
+    rows: &Batch,
+    on_conflict: Option<&OnConflict>,
+) -> Option<KeyLookup> {
+    let key_columns = table.primary_key.clone();
+    // The existing and the proposed row have the same key.
+    let keeps_key = |new_row: &[Expr]| {
+        key_columns.iter().all(|&index| {
+            new_row[index]
+                .as_column()
+                .is_some_and(|id| id.0 as usize % table.columns.len() == index)
+        })
+    };
+    match on_conflict {
+        Some(OnConflict::DoUpdate { new_row, .. }) if !keeps_key(new_row) => None,
+        _ => Some(KeyLookup {
+            table: table.id,
+            keys: rows.select_columns(&key_columns),
+            key_columns,
+        }),
+    }
+}
 
 /// Adds `rows` to `writes`, and returns the rows that were inserted or updated, in input order.
 pub fn upsert_rows(

@@ -9,10 +9,12 @@ use cutwise_catalog::{CatalogSnapshot, SchemaTransaction};
 use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, TableSnapshot};
 use cutwise_storage::find_rows_by_key;
 use cutwise_types::{
-    Batch, Error, Result, SqlState, TableId, TableSchema, Value, compare_rows, hash_rows,
+    Batch, Error, NodeId, Result, SqlState, TableId, TableSchema, Value, compare_rows, hash_rows,
 };
 use hashbrown::HashTable;
 use roaring::RoaringTreemap;
+
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 
 /// Bounds the memory of a key check, which has no reservation.
 const MAX_CHECKED_ROW_COUNT: usize = 1 << 16;
@@ -28,8 +30,8 @@ pub struct WriteSet {
     pub catalog: Option<Arc<CatalogSnapshot>>,
     pub base_catalog: Option<Arc<CatalogSnapshot>>,
     pub tables: BTreeMap<TableId, Arc<TableWrites>>,
-    /// The tables that have writes on another home. Then no permanent table has any here.
-    pub routed_tables: BTreeSet<TableId>,
+    /// The tables that have writes on each other home.
+    pub routed_tables: BTreeMap<NodeId, BTreeSet<TableId>>,
     pub dropped_temporary_tables: BTreeSet<TableId>,
 }
 
@@ -47,6 +49,13 @@ impl WriteSet {
         table: TableId,
         snapshot: TableSnapshot,
     ) -> Result<TableSnapshot> {
+        if table >= FIRST_PROVISIONAL_TABLE_ID
+            && self.routed_tables.values().any(|tables| tables.contains(&table))
+        {
+            return Err(Error::unsupported(
+                "reading a table in the transaction that creates it with rows on other nodes",
+            ));
+        }
         match self.tables.get(&table) {
             Some(writes) => writes.overlay_snapshot(snapshot),
             None => Ok(snapshot),

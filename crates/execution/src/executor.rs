@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 
 use crate::exchange::SizeLog;
 use crate::export::ExportStores;
-use crate::program::{QueryProgram, SizingProgram};
+use crate::program::{QueryProgram, RetainedOutputs, SizingProgram};
 use crate::stage::{Backlog, RunningScans};
 
 /// Runs this node's ranks of all jobs.
@@ -20,6 +20,7 @@ pub struct RankExecutor {
     pub inference_cache: Arc<InferenceCache>,
     pub size_log: SizeLog,
     pub export_stores: ExportStores,
+    pub retained_outputs: RetainedOutputs,
     pub(crate) backlog: Backlog,
     pub(crate) running_scans: RunningScans,
 }
@@ -31,6 +32,7 @@ impl RankExecutor {
             inference_cache,
             size_log: SizeLog::default(),
             export_stores: ExportStores::default(),
+            retained_outputs: RetainedOutputs::default(),
             backlog: Backlog::default(),
             running_scans: RunningScans::default(),
         });

@@ -30,6 +30,9 @@ use crate::stage::{
 /// A stage holds at most this share of the node's memory, if its output can be streamed instead.
 const HELD_MEMORY_DIVISOR: usize = 32;
 
+/// Differs from the id of every stage.
+const DIRECTORY_CHANNEL: usize = 1 << 24;
+
 type Service = BoxFuture<'static, JobResult<()>>;
 
 /// Only the operators that consult an index wait for it.
@@ -87,13 +90,19 @@ impl<'a> Interpreter<'a> {
         let interpreter = Self { context, holder_views, size_reports, service_sender };
         let validation = validation.shared();
         let answer = async {
-            let rows = interpreter.run_graph(graph, &StageOutputs::new(), &communicator).await?;
+            let (inputs, holds_rows) = (StageOutputs::new(), !context.program.retains_rows);
+            let output = interpreter.run_graph(graph, &inputs, holds_rows, &communicator).await?;
             interpreter.service_sender.close_channel();
             let validation_time = validation
                 .clone()
                 .await
                 .map_err(|_| Error::internal("an answer was not validated"))?;
-            context.rank.deliver_answer(rows, communicator.get_logical_time().max(validation_time));
+            communicator.advance_clock(validation_time);
+            if let Some(last) = graph.stages.last().filter(|_| !holds_rows) {
+                let channel = communicator.open_channel(DIRECTORY_CHANNEL);
+                return interpreter.retain_output(last.id, output, &channel).await;
+            }
+            context.rank.deliver_answer(output.into_answer(), communicator.get_logical_time());
             Ok(())
         };
         let result = tokio::select! {
@@ -107,13 +116,15 @@ impl<'a> Interpreter<'a> {
     }
 
     /// Returns this rank's rows of the last stage, once every stage has finished. `outer_inputs`
-    /// has the stages of enclosing graphs. An output is freed when its last consumer has run.
+    /// has the stages of enclosing graphs. An output is freed when its last consumer has run. If
+    /// `holds_rows`, the result has no deferred rows.
     pub fn run_graph<'b>(
         &'b self,
         graph: &'b StageGraph,
         outer_inputs: &StageOutputs,
+        holds_rows: bool,
         communicator: &Communicator,
-    ) -> BoxFuture<'b, JobResult<Relation>> {
+    ) -> BoxFuture<'b, JobResult<StageOutput>> {
         let mut consumers: BTreeMap<StageId, Vec<oneshot::Sender<StageOutput>>> = BTreeMap::new();
         let mut runs = Vec::new();
         for stage in graph.stages.iter().rev() {
@@ -144,17 +155,24 @@ impl<'a> Interpreter<'a> {
                         channel.advance_clock(input.logical_time);
                         inputs.insert(id, input);
                     }
-                    let mut output =
-                        self.run_stage(stage, inputs, lookup, is_last, &channel).await?;
+                    let mut output = self
+                        .run_stage(stage, inputs, lookup, is_last && holds_rows, &channel)
+                        .await?;
                     output.logical_time = channel.get_logical_time();
                     senders.into_iter().for_each(|sender| drop(sender.send(output.clone())));
-                    JobResult::Ok(is_last.then(|| output.into_answer()))
+                    JobResult::Ok(is_last.then_some(output))
                 }
                 .boxed(),
             );
         }
         runs.reverse();
-        Box::pin(async { Ok(try_join_all(runs).await?.pop().flatten().unwrap_or_default()) })
+        Box::pin(async {
+            Ok(try_join_all(runs)
+                .await?
+                .pop()
+                .flatten()
+                .unwrap_or_else(|| Relation::default().into()))
+        })
     }
 
     /// The output has no deferred rows if the stage `is_last`.

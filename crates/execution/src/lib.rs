@@ -13,6 +13,8 @@ pub use exchange::{ObservedSizes, RankSizes, SHARED_ROWS_CONTEXT, SizeLog};
 pub use executor::RankExecutor;
 pub use export::{ExportProgress, ExportStore, ResultStorage, SpooledRows, is_gather};
 pub use program::{
-    QueryProgram, SizeCheck, SizingProgram, SizingResult, compute_shape, needs_central_tree,
+    QueryProgram, RetainedOutput, RetainedOutputs, RowDirectory, RowLocation, RowsByHome,
+    SizeCheck, SizingProgram, SizingResult, compute_shape, decode_row_directory, find_named_home,
+    needs_central_tree,
 };
 pub use stage::CacheMode;

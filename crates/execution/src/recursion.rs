@@ -47,7 +47,7 @@ impl Interpreter<'_> {
             outputs.push(rows.clone());
             inputs.insert(stage.id, Relation::new(recursive.fields.clone(), rows).into());
             let channel = communicator.open_channel(iteration);
-            rows = self.run_graph(step, &inputs, &channel).await?.batch;
+            rows = self.run_graph(step, &inputs, true, &channel).await?.rows.batch;
             tokio::task::yield_now().await;
         }
         let (fields, row_count) =

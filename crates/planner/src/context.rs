@@ -139,6 +139,8 @@ pub struct PlannerOptions {
     /// Adds a large seeded random cost to each exchange. Off because plans become slow; tests turn
     /// it on to reach every strategy on tiny tables.
     pub perturbation_seed: Option<u64>,
+    /// Leaves the rows on any nodes, preferably on those that their last column names. Set for a write.
+    pub keeps_rows_in_place: bool,
 }
 
 impl Default for PlannerOptions {
@@ -168,6 +170,7 @@ impl Default for PlannerOptions {
             eager_setup: false,
             exhaustive_search: false,
             perturbation_seed: None,
+            keeps_rows_in_place: false,
         }
     }
 }

@@ -467,6 +467,7 @@ impl<'a> QueryRun<'a> {
             forces_streaming: options.forces_streaming,
             is_profiled: mode == Mode::ExplainAnalyze,
             result_storage: self.choose_result_storage(),
+            retains_rows: options.planner.keeps_rows_in_place && mode == Mode::Run,
         };
         let group = self.create_group_options(&program);
         Ok(Job {

@@ -20,7 +20,7 @@ use crate::setup::BackgroundSetups;
 use crate::sharing::{SharedRuns, run_shared_query};
 use crate::{
     Admission, ExecutorConfig, Mode, QueryMetrics, QueryOrigin, QueryOutput, QueryRecord,
-    QueryRequest, QueryRun,
+    QueryRequest, QueryRun, RetainedOutput, RetainedOutputs, RowsByHome,
 };
 
 /// Coordinates this node's queries and runs its ranks of all jobs. Clones share one executor.
@@ -108,6 +108,16 @@ impl Executor {
     /// Removes this node's statistics and holder indexes of `tables`, or of all tables.
     pub async fn erase_metadata(&self, tables: Option<&[TableId]>) -> Result<()> {
         self.state.ranks.metadata.erase_entries(tables).await
+    }
+
+    /// Returns the rows that this node keeps for the homes of writes.
+    pub fn get_retained_outputs(&self) -> &RetainedOutputs {
+        &self.state.ranks.retained_outputs
+    }
+
+    /// Lets the homes of `rows` read them.
+    pub fn retain_rows(&self, rows: RowsByHome) -> RetainedOutput {
+        self.get_retained_outputs().retain_rows(&self.state.node, rows)
     }
 
     /// Tells the holder indexes, in the background, of `rows` that this node inserts into `table`.

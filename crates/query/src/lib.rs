@@ -27,7 +27,10 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
-pub use cutwise_execution::{CacheMode, ExportProgress, SpooledRows};
+pub use cutwise_execution::{
+    CacheMode, ExportProgress, RetainedOutput, RetainedOutputs, RowDirectory, RowLocation,
+    RowsByHome, SpooledRows, decode_row_directory, find_named_home,
+};
 pub use cutwise_job::{
     JobNodeConfig as ExecutorConfig, RowSummaries, RowSummary, SnapshotLease, SnapshotOverlay,
     SnapshotRequest, are_definitions_current, is_binding_valid,
@@ -121,7 +124,7 @@ impl Default for QueryOptions {
 
 #[derive(Clone)]
 pub struct QueryOutput {
-    /// Has the columns of the request's plan.
+    /// Has the columns of the request's plan. With `keeps_rows_in_place`, see [`decode_row_directory`].
     pub batch: Batch,
     /// Replaces the rows of `batch`.
     pub spooled_rows: Option<SpooledRows>,

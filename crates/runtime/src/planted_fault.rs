@@ -17,6 +17,8 @@ pub enum PlantedFault {
     LateMember,
     TrustedLogCopy,
     WrongVersion,
+    GuessedOutcome,
+    IgnoredVote,
 }
 
 #[cfg(not(feature = "planted-faults"))]
@@ -48,6 +50,8 @@ mod selection {
         ("late-member", PlantedFault::LateMember),
         ("trusted-log-copy", PlantedFault::TrustedLogCopy),
         ("wrong-version", PlantedFault::WrongVersion),
+        ("guessed-outcome", PlantedFault::GuessedOutcome),
+        ("ignored-vote", PlantedFault::IgnoredVote),
     ];
 
     static PROCESS_FAULT: LazyLock<Option<PlantedFault>> = LazyLock::new(|| {

@@ -80,6 +80,11 @@ fn snapshots_keep_their_rows_under_faults() {
 }
 
 #[test]
+fn writes_to_several_homes_are_atomic() {
+    check_simulation("--schedule=distributed-writes --seed-count=32");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn equal_seeds_give_equal_histories() {
     let run_seeds = || run_simulation("--seed-count=16", None).unwrap();
@@ -102,6 +107,8 @@ fn each_planted_fault_is_caught() {
         ("late-member", " --schedule=job-groups", "lacks acknowledged write"),
         ("trusted-log-copy", " --schedule=absent-node", "lacks acknowledged write"),
         ("wrong-version", "", "not one snapshot"),
+        ("guessed-outcome", " --schedule=distributed-writes", "half of a write"),
+        ("ignored-vote", " --schedule=distributed-writes", "half of a write"),
     ] {
         let catches_fault = |&seed: &u64| {
             run_simulation(&format!("--first-seed={seed}{options}"), Some(fault))

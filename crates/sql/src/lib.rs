@@ -32,8 +32,8 @@ pub use parser::{
 };
 pub use statement::{
     CopyFormat, CopyIn, CopyOptions, FetchDirection, Insert, InsertHome, IsolationLevel,
-    Modification, OnConflict, OutputColumn, Query, RestorePointAction, Returning, Signal,
-    Statement, TransactionModes,
+    Modification, ModifiedHomes, OnConflict, OutputColumn, Query, RestorePointAction, Returning,
+    Signal, Statement, TransactionModes,
 };
 
 /// The name of a cluster's only database.

@@ -53,6 +53,8 @@ pub enum Statement {
         if_not_exists: bool,
         is_temporary: bool,
         source: Option<Plan>,
+        /// Whether `source` has one more column, with the name of each row's home.
+        has_home_column: bool,
     },
     DropTemporaryTables(Vec<TableId>),
     /// Renames the table or a column, drops a column, or adds a key.
@@ -232,12 +234,21 @@ pub struct Returning {
     pub columns: Vec<OutputColumn>,
 }
 
-/// An `UPDATE` or `DELETE` that is confined to one fragment.
+/// The fragments that an `UPDATE` or `DELETE` may change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ModifiedHomes {
+    /// The predicates exclude every fragment.
+    None,
+    One(NodeId),
+    /// The plan has one more column, with the name of each row's home.
+    Several,
+}
+
+/// An `UPDATE` or `DELETE`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Modification {
     pub table: Arc<TableSchema>,
-    /// `None` if the predicates exclude every fragment.
-    pub home: Option<NodeId>,
+    pub homes: ModifiedHomes,
     /// Outputs the row id of each affected row once, followed by every column of the new row for
     /// an `UPDATE`, or of the old row for a `DELETE` with `returning`. Then come the columns of `FROM`
     /// or `USING` that `returning` reads. Subqueries may read other nodes' fragments.

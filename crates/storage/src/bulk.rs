@@ -148,8 +148,12 @@ impl BulkLoad {
             return Ok(());
         }
         let fragment = read_latest_fragment(&self.rows.copy, &[schema.id]).await?;
+        // The commit checks the rows that prepared writes have inserted.
+        self.rows.checked_row_id = (fragment.find_first_prepared_id(schema.id))
+            .unwrap_or(fragment.get_table(schema.id).next_row_id);
+        let outcomes = &self.context.get_configuration().write_outcomes;
+        let fragment = outcomes.apply_or_abort(&fragment, schema.id)?;
         let existing = create_snapshot(&self.context, self.context.node, &fragment, schema.id)?;
-        self.rows.checked_row_id = fragment.get_table(schema.id).next_row_id;
         self.rows.conflicting_row_ids = run_compute(move || {
             check_primary_key(&schema, &parts, 0)?;
             let mut conflicts = RowIdSet::default();

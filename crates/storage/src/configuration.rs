@@ -6,8 +6,8 @@ use std::sync::Arc;
 use cutwise_runtime::Stopwatch;
 use cutwise_types::{NodeId, NodeSet, PossibleLoss, SnapshotId, TableId, TableSchema};
 
-use crate::Position;
 use crate::fragment::Fragment;
+use crate::{Position, WriteOutcomes};
 
 #[derive(Clone, Debug)]
 pub struct StoreConfiguration {
@@ -44,6 +44,7 @@ pub struct StoreConfiguration {
     /// A table below this identifier that is not in `tables` was dropped.
     pub next_table_id: TableId,
     pub restore_points: BTreeMap<SnapshotId, RestorePointState>,
+    pub write_outcomes: WriteOutcomes,
 }
 
 #[derive(Clone, Debug)]

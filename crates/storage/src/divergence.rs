@@ -94,7 +94,9 @@ pub(crate) async fn save_diverged_rows(
     successor: &Lineage,
 ) -> Result<()> {
     discard_all_corrupted_segments(copy);
-    let fragment = copy.read_state().get_latest_fragment()?;
+    let mut fragment = copy.read_state().get_latest_fragment()?;
+    let outcomes = &context.get_configuration().write_outcomes;
+    fragment.resolve_intents(|intent| outcomes.find_outcome(intent.number))?;
     if fragment.position != position {
         return Err(create_refusal(format!("the copy has left entry {}", position.sequence)));
     }

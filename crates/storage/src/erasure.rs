@@ -86,6 +86,7 @@ impl Erasure<'_> {
                         && (table.is_dropped || !configuration.is_table_dropped(copy.home, id))
                 };
                 (state.fragment.position >= position
+                    && !state.fragment.has_intent(&self.list_tables(state))
                     && self.list_tables(state).iter().all(is_settled))
                 .into()
             };

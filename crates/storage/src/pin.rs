@@ -15,6 +15,7 @@ use crate::context::{Context, create_refusal};
 use crate::fragment::Fragment;
 use crate::local::LocalCopy;
 use crate::local::fences::FenceId;
+use crate::outcomes::settle_fragment;
 use crate::protocol::Request;
 use crate::read_filter::ReadFilter;
 use crate::recovery_hint::describe_joining_home;
@@ -72,6 +73,7 @@ impl Pin {
         tables: &[TableId],
         fence: Fence,
     ) -> Result<Self> {
+        let fragment = &settle_fragment(&fence.context, fence.copy.home, fragment, tables)?;
         let create_entry = |&id: &TableId| {
             Ok((id, create_snapshot(&fence.context, fence.copy.home, fragment, id)?))
         };
@@ -85,7 +87,7 @@ impl Pin {
     }
 }
 
-/// Fails unless `fragment` has all rows of the table.
+/// Fails unless `fragment` has all rows of the table. Includes both the old and the new rows of intents.
 pub(crate) fn create_snapshot(
     context: &Context,
     home: NodeId,

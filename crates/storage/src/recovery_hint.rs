@@ -16,7 +16,11 @@ pub(crate) fn describe_joining_home(context: &Context, home: NodeId) -> String {
 
 /// Returns the clauses to append to a refusal of the fragments of `homes`.
 pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String {
-    let command_hint = format_command_hint(context, homes);
+    let mut command_hint = format_command_hint(context, homes);
+    if !context.get_configuration().write_outcomes.undecided_numbers.is_empty() {
+        command_hint
+            .insert_str(0, "; the outcome of a write to several homes is not known here yet");
+    }
     match homes.intersection(&context.get_configuration().joining_nodes).first() {
         Some(home) => format!("; {}{command_hint}", describe_joining_home(context, home)),
         None => command_hint,

@@ -35,6 +35,9 @@ use crate::local::snapshots::repair::repair_versions;
 use crate::local::state::{CopyState, Role};
 use crate::local::summarizer::run_summarizer;
 use crate::local::versions::expire_versions;
+use crate::outcomes::{
+    KeyLookup, create_key_snapshot, create_undecided_error, log_outcomes, wait_for_outcomes,
+};
 use crate::read_lease::compute_revocation_delay;
 use crate::recovery_hint::format_recovery_hint;
 use crate::seal::record_seals;
@@ -147,7 +150,8 @@ impl Store {
     /// pin includes every write acknowledged before the call. With a `lease` of at most
     /// [`get_max_lease`](Self::get_max_lease), it also fences the writes that it leaves out.
     ///
-    /// Fails with 57P03 if this node cannot tell that its copy is current.
+    /// Fails with 57P03 if this node cannot tell that its copy is current, or the outcome of a write to
+    /// several homes. Only a pin without a `lease` waits for that, because the write waits for fences.
     pub async fn pin(
         &self,
         home: NodeId,
@@ -160,6 +164,9 @@ impl Store {
             return Err(create_refusal(format!("lease {lease:?} exceeds the limit {max_lease:?}")));
         }
         let copy = self.find_copy(home)?;
+        if lease.is_none() {
+            wait_for_outcomes(context, &copy, tables).await;
+        }
         if home == context.node {
             home::reader::pin_own_fragment(context, &copy, tables, lease).await
         } else {
@@ -170,17 +177,28 @@ impl Store {
     /// Pins `tables` in this node's own fragment without a fence, and retries a refusal until
     /// `timeout` has passed.
     pub async fn pin_own_tables(&self, tables: &[TableId], timeout: Duration) -> Result<Pin> {
-        let (start_time, mut backoff) = (Instant::now(), Backoff::new(MAX_PIN_RETRY_DELAY));
-        loop {
-            match self.pin(self.shared.context.node, tables, None).await {
-                Err(error)
-                    if error.state == SqlState::UNAVAILABLE && start_time.elapsed() < timeout =>
-                {
-                    backoff.wait_for_retry().await
-                }
-                result => return result,
-            }
-        }
+        retry_refusals(timeout, || self.pin(self.shared.context.node, tables, None)).await
+    }
+
+    /// As [`Self::pin_own_tables`], but the result is valid only for the keys of `lookup`. So it waits
+    /// only for those writes to several homes that change one of them.
+    pub async fn pin_own_keys(
+        &self,
+        lookup: &KeyLookup,
+        timeout: Duration,
+    ) -> Result<TableSnapshot> {
+        let context = &self.shared.context;
+        let (copy, tables) = (self.open_copy(context.node), [lookup.table]);
+        let pin_keys = || async {
+            let (fragment, _) =
+                home::reader::read_own_fragment(context, &copy, &tables, None).await?;
+            let Some(snapshot) = create_key_snapshot(context, &fragment, lookup).await? else {
+                wait_for_outcomes(context, &copy, &tables).await;
+                return Err(create_undecided_error(context, context.node));
+            };
+            Ok(snapshot)
+        };
+        retry_refusals(timeout, pin_keys).await
     }
 
     /// Waits until a copy needs a configuration with a new [`StoreConfiguration::quorum_read`].
@@ -325,7 +343,10 @@ impl Store {
     /// Returns the local copy's rows, which may be stale, or `None` if it lacks some of them.
     pub fn get_local_snapshot(&self, home: NodeId, table: TableId) -> Option<TableSnapshot> {
         let copy = self.shared.copies.lock().get(&home)?.clone();
-        let table = copy.read_state().fragment.get_table(table);
+        let (fragment, configuration) =
+            (copy.read_state().fragment.clone(), self.shared.context.get_configuration());
+        let table =
+            configuration.write_outcomes.apply_or_abort(&fragment, table).ok()?.get_table(table);
         table.missing.is_empty().then(|| table.create_snapshot())
     }
 
@@ -473,6 +494,7 @@ impl Store {
                 is_readable.clone(),
             );
             context.spawn_task(publisher);
+            context.spawn_task(log_outcomes(context.clone(), copy.clone(), write_lock.clone()));
         } else {
             context.spawn_task(expire_versions(copy.clone()));
             context.spawn_task(replica::run_candidate(context.clone(), copy.clone()));
@@ -488,6 +510,23 @@ impl Store {
             if let MeshEvent::LinkUp { neighbour } | MeshEvent::LinkDown { neighbour } = event {
                 copy.update_state(|state| state.handle_probe_request(neighbour));
             }
+        }
+    }
+}
+
+async fn retry_refusals<T, F: Future<Output = Result<T>>>(
+    timeout: Duration,
+    attempt: impl Fn() -> F,
+) -> Result<T> {
+    let (start_time, mut backoff) = (Instant::now(), Backoff::new(MAX_PIN_RETRY_DELAY));
+    loop {
+        match attempt().await {
+            Err(error)
+                if error.state == SqlState::UNAVAILABLE && start_time.elapsed() < timeout =>
+            {
+                backoff.wait_for_retry().await
+            }
+            result => return result,
         }
     }
 }

@@ -26,6 +26,7 @@ use crate::local::LocalCopy;
 use crate::local::fences::Fences;
 use crate::local::state::CopyState;
 use crate::monitor::Readiness;
+use crate::outcomes::{KeyLookup, create_key_snapshot, create_undecided_error, wait_for_outcomes};
 use crate::pin::create_snapshot;
 use crate::space::measure_log_space;
 use crate::{BulkLoad, Position, StagedDeletion, StagedRows};
@@ -72,10 +73,28 @@ impl WriteGuard {
         Ok(Self { context, copy, lock, read_tables: BTreeSet::new(), writes: BTreeMap::new() })
     }
 
+    /// Fails with 57P03 if a write to several homes has changed `table`, and is undecided.
     pub async fn get_snapshot(&mut self, table: TableId) -> Result<TableSnapshot> {
+        let snapshot = self.find_snapshot(table, None).await?;
+        snapshot.ok_or_else(|| create_undecided_error(&self.context, self.copy.home))
+    }
+
+    /// Returns `None` if the rows depend on an undecided write. With a `lookup`, the result is valid only
+    /// for its keys, and only those count.
+    pub async fn find_snapshot(
+        &mut self,
+        table: TableId,
+        lookup: Option<&KeyLookup>,
+    ) -> Result<Option<TableSnapshot>> {
         self.read_tables.insert(table);
-        let fragment = read_latest_fragment(&self.copy, &[table]).await?;
-        create_snapshot(&self.context, self.copy.home, &fragment, table)
+        let (context, tables) = (&self.context, [table]);
+        let fragment = read_latest_fragment(&self.copy, &tables).await?;
+        if let Some(lookup) = lookup {
+            return create_key_snapshot(context, &fragment, lookup).await;
+        }
+        let fragment = context.get_configuration().write_outcomes.apply_to(&fragment, &tables)?;
+        let snapshot = create_snapshot(context, self.copy.home, &fragment, table)?;
+        Ok((!fragment.has_intent(&tables)).then_some(snapshot))
     }
 
     /// `batch` has all the columns of `schema`.
@@ -120,8 +139,18 @@ impl WriteGuard {
     ///
     /// After an error nothing is applied: 23505 for a duplicate primary key, 40001 if a row to
     /// delete is no longer live, 57P03 without a reachable replica, or if a duplicate may be a row
-    /// that is not confirmed in time.
+    /// that is not confirmed in time. A conflict with an undecided write gives 40001 once that is
+    /// decided, or 57P03.
     pub async fn append(self) -> Result<PendingWrite> {
+        self.append_entry(None).await
+    }
+
+    /// As [`Self::append`], but the changes take effect only if the catalog commits the write `number`.
+    pub async fn prepare(self, number: u64) -> Result<PendingWrite> {
+        self.append_entry(Some(number)).await
+    }
+
+    async fn append_entry(self, number: Option<u64>) -> Result<PendingWrite> {
         let Self { context, copy, lock, mut read_tables, mut writes } =
             self.stage_large_insertions().await?;
         read_tables.extend(writes.keys());
@@ -130,10 +159,10 @@ impl WriteGuard {
         let checked_tables: Vec<_> = checked_writes.map(|write| write.schema.id).collect();
 
         let (entry, mut writes) = if checked_tables.is_empty() {
-            (create_entry(&writes, &Fragment::default(), u64::MAX)?, writes)
+            (create_entry(&writes, &Fragment::default(), u64::MAX, number)?, writes)
         } else {
             let fragment = read_latest_fragment(&copy, &checked_tables).await?;
-            for table in checked_tables {
+            for &table in &checked_tables {
                 create_snapshot(&context, copy.home, &fragment, table)?;
             }
             let position = fragment.position;
@@ -141,8 +170,17 @@ impl WriteGuard {
                 true => measure_log_space(&context, &copy).await,
                 false => u64::MAX,
             };
-            let check_writes =
-                move || Ok::<_, Error>((create_entry(&writes, &fragment, log_space)?, writes));
+            let (configuration, tables) = (context.get_configuration(), checked_tables.clone());
+            let check_writes = move || {
+                let fragment = configuration.write_outcomes.apply_to(&fragment, &tables)?;
+                let check =
+                    |fragment: &Fragment| create_entry(&writes, fragment, log_space, number);
+                let entry = match fragment.has_intent(&tables) {
+                    true => check_beside_intents(&fragment, &tables, check)?,
+                    false => Some(check(&fragment)?),
+                };
+                Ok::<_, Error>(entry.map(|entry| (entry, writes)))
+            };
             match run_compute(check_writes).await {
                 Err(error) if error.state == SqlState::UNIQUE_VIOLATION => {
                     drop(lock);
@@ -150,7 +188,14 @@ impl WriteGuard {
                     let read_entries = PendingWrite { context, copy, position, tables };
                     return Err(read_entries.confirm_key_violation(error).await);
                 }
-                result => result?,
+                Err(error) => return Err(error),
+                Ok(Some(checked)) => checked,
+                Ok(None) => {
+                    drop(lock);
+                    let tables = read_tables.into_iter().collect();
+                    let read_entries = PendingWrite { context, copy, position, tables };
+                    return Err(read_entries.wait_for_conflicting_write(&checked_tables).await);
+                }
             }
         };
         let position = copy.update_state(|state| -> Result<Position> {
@@ -219,11 +264,26 @@ pub(crate) async fn lock_when_writable(
     }
 }
 
-/// The ids of the deleted rows may add `log_space` bytes to a checkpoint.
+/// Returns the entry of `check`, or `None` if it touches a row or a key of an intent on `tables`.
+fn check_beside_intents(
+    fragment: &Fragment,
+    tables: &[TableId],
+    check: impl Fn(&Fragment) -> Result<Entry>,
+) -> Result<Option<Entry>> {
+    match (check(fragment), check(&fragment.omit_undecided_rows(tables)?)) {
+        (Ok(entry), Ok(_)) => Ok(Some(entry)),
+        (Err(_), Err(error)) => Err(error),
+        _ => Ok(None),
+    }
+}
+
+/// The ids of the deleted rows may add `log_space` bytes to a checkpoint. With a `number`, the entry
+/// prepares that write.
 fn create_entry(
     writes: &BTreeMap<TableId, TableWrite>,
     fragment: &Fragment,
     mut log_space: u64,
+    number: Option<u64>,
 ) -> Result<Entry> {
     let changes = writes
         .iter()
@@ -233,9 +293,10 @@ fn create_entry(
         .iter()
         .filter_map(|(&id, write)| Some((id, write.deleted.reference.clone()?)))
         .collect();
-    let entry = Entry::from(match deletions.is_empty() {
-        true => Change::Write(changes),
-        false => Change::BulkWrite { deletions, changes },
+    let entry = Entry::from(match number {
+        Some(number) => Change::Prepare { number, deletions, changes },
+        None if deletions.is_empty() => Change::Write(changes),
+        None => Change::BulkWrite { deletions, changes },
     });
     if entry.encoded_bytes > MAX_ENTRY_BYTES {
         let message = format!(
@@ -366,6 +427,19 @@ impl PendingWrite {
                  whose outcome is still unknown",
             ),
         }
+    }
+
+    /// Returns the error of a write that conflicts with an undecided one to `tables`.
+    async fn wait_for_conflicting_write(self, tables: &[TableId]) -> Error {
+        let (context, copy) = (self.context.clone(), self.copy.clone());
+        // Only a confirmed entry is awaited, and the conflicting one may still be pending.
+        if self.wait_for_acknowledgement().await.is_ok()
+            && wait_for_outcomes(&context, &copy, tables).await
+        {
+            let message = "could not serialize access due to a concurrent write to several homes";
+            return Error::new(SqlState::SERIALIZATION_FAILURE, message);
+        }
+        create_undecided_error(&context, copy.home).add_context("the write was not applied")
     }
 
     fn get_timeout(&self) -> Duration {

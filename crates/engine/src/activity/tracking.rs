@@ -125,7 +125,7 @@ impl Session {
         !transaction.writes.is_empty()
             || !transaction.bulk_loads.is_empty()
             || transaction.has_run_ddl
-            || transaction.routed.is_some()
+            || !transaction.routed.is_empty()
             || transaction.settings.after_commit.is_some()
             || self.has_uncommitted_holdable_cursor()
     }

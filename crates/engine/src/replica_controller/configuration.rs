@@ -3,7 +3,7 @@
 use cutwise_catalog::{CatalogSnapshot, ReplicaConfirmation};
 use cutwise_runtime::Stopwatch;
 use cutwise_storage::{
-    HandoverState, QuorumRead, RestorePointState, SealState, StoreConfiguration,
+    HandoverState, QuorumRead, RestorePointState, SealState, StoreConfiguration, WriteOutcomes,
 };
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -52,6 +52,13 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
         schemas: catalog.tables.values().map(|schema| (schema.id, schema.clone())).collect(),
         next_table_id: catalog.next_table_id,
         restore_points: restore_points.collect(),
+        write_outcomes: WriteOutcomes {
+            next_number: catalog.write_numbers.next_number,
+            undecided_numbers: (catalog.iterate_distributed_writes())
+                .map(|(_, write)| write.number)
+                .collect(),
+            committed_ranges: catalog.write_numbers.committed_ranges.clone(),
+        },
     }
 }
 

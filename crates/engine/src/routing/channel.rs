@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Class, Service};
 use cutwise_types::{Error, NodeId, Result, SqlState};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -14,6 +15,7 @@ use crate::Node;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PROBES_PER_INTERVAL: usize = 128;
 /// A small call may take this long, and `TIMEOUT_PER_HOP` more for each hop.
 const MIN_CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_PER_HOP: Duration = Duration::from_millis(100);
@@ -25,22 +27,47 @@ pub struct Channel {
     node: Node,
     pub home: NodeId,
     session_id: u64,
-    /// A step and its probes share a flow, so that they arrive in order.
-    class: Class,
-    /// Whether the home may have received the latest step, whose outcome is not known yet.
-    pub is_in_doubt: bool,
+    state: Mutex<ChannelState>,
     _keepalive: DropGuard,
 }
 
+#[derive(Default)]
+struct ChannelState {
+    sequence_number: u64,
+    /// The earliest savepoint that was restored since the home last confirmed a step.
+    rollback_id: Option<u64>,
+    /// Whether the home may have received the latest step, whose outcome is not known yet.
+    is_in_doubt: bool,
+}
+
+/// How long a step waits for an unreachable home, and how often it tests for the loss of a message.
+#[derive(Clone, Copy)]
+pub struct StepTiming {
+    pub timeout: Duration,
+    probe_interval: Duration,
+}
+
+impl StepTiming {
+    /// The probes of all `home_count` concurrent steps share the links of one node.
+    pub fn new(timeout: Duration, home_count: usize) -> Self {
+        let factor = home_count.div_ceil(MAX_PROBES_PER_INTERVAL).max(1);
+        Self { timeout, probe_interval: PROBE_INTERVAL * factor as u32 }
+    }
+}
+
 /// Limits how long calls are repeated after they start to fail.
-struct Outage {
+pub struct Outage {
     timeout: Duration,
     start_time: Option<Instant>,
 }
 
 impl Outage {
+    pub fn new(timeout: Duration) -> Self {
+        Self { timeout, start_time: None }
+    }
+
     /// Returns when the call that failed with `error` should be repeated.
-    async fn wait_for_retry(&mut self, error: Error) -> Result<()> {
+    pub async fn wait_for_retry(&mut self, error: Error) -> Result<()> {
         let duration = self.start_time.get_or_insert_with(Instant::now).elapsed();
         if error.state != SqlState::UNAVAILABLE || duration >= self.timeout {
             return Err(error);
@@ -79,66 +106,84 @@ impl Channel {
         };
         let closure = CancellationToken::new();
         node.spawn_task(keep_session_alive(node.clone(), home, session_id, closure.clone()));
-        let class = node.create_query_class();
         Ok(Self {
             node,
             home,
             session_id,
-            class,
-            is_in_doubt: false,
+            state: Mutex::default(),
             _keepalive: closure.drop_guard(),
         })
     }
 
-    pub async fn send_step(&mut self, step: Step, timeout: Duration) -> Result<StepReply> {
+    pub fn is_in_doubt(&self) -> bool {
+        self.state.lock().is_in_doubt
+    }
+
+    /// Makes the next step undo the changes since the savepoint.
+    pub fn record_rollback(&self, savepoint_id: u64) {
+        let rollback_id = &mut self.state.lock().rollback_id;
+        *rollback_id = Some(rollback_id.map_or(savepoint_id, |id| id.min(savepoint_id)));
+    }
+
+    /// Sets the `sequence_number` and `rollback_id` of `step`. One step runs at a time.
+    pub async fn send_step(&self, mut step: Step, timing: StepTiming) -> Result<StepReply> {
+        {
+            let mut state = self.state.lock();
+            (state.sequence_number, state.is_in_doubt) = (state.sequence_number + 1, false);
+            (step.sequence_number, step.rollback_id) = (state.sequence_number, state.rollback_id);
+        }
         let create_request = |message| Request::Session { session_id: self.session_id, message };
         let probe = create_request(SessionMessage::Probe(step.sequence_number));
         let payload = encode_message(&create_request(SessionMessage::Step(Box::new(step))));
-        let mut outage = Outage { timeout, start_time: None };
-        self.is_in_doubt = false;
+        let (mesh, mut outage) = (&self.node.mesh, Outage::new(timing.timeout));
         loop {
-            let (mesh, was_in_doubt) = (&self.node.mesh, self.is_in_doubt);
             if !mesh.is_reachable(self.home) {
                 outage
                     .wait_for_retry(Error::new(SqlState::UNAVAILABLE, "the node is unreachable"))
                     .await?;
                 continue;
             }
-            self.is_in_doubt = true;
-            let call = mesh.call(
-                self.home,
-                Service::ROUTED_WRITES,
-                self.class,
-                payload.clone(),
-                Duration::MAX,
-            );
+            let was_in_doubt = std::mem::replace(&mut self.state.lock().is_in_doubt, true);
+            // A step and its probes share a flow, so that they arrive in order.
+            let class = self.node.create_query_class();
+            let call =
+                mesh.call(self.home, Service::ROUTED_WRITES, class, payload.clone(), Duration::MAX);
             let result = tokio::select! {
                 biased;
                 result = call => result,
-                error = self.wait_for_loss(&probe, &mut outage) => Err(error),
+                error = self.wait_for_loss(&probe, class, timing, &mut outage) => Err(error),
             };
             match result {
                 Ok(reply) => {
-                    let reply = decode_message(&reply)?;
-                    self.is_in_doubt = was_in_doubt && matches!(reply, StepReply::UnknownSession);
+                    let (reply, mut state) = (decode_message(&reply)?, self.state.lock());
+                    state.is_in_doubt = was_in_doubt && matches!(reply, StepReply::UnknownSession);
+                    if let StepReply::Finished(Ok(_)) = reply {
+                        state.rollback_id = None;
+                    }
                     return Ok(reply);
                 }
                 Err(error) => {
                     // Any other error means that the request was not queued.
-                    self.is_in_doubt = was_in_doubt || error.state == SqlState::UNAVAILABLE;
+                    self.state.lock().is_in_doubt =
+                        was_in_doubt || error.state == SqlState::UNAVAILABLE;
                     outage.wait_for_retry(error).await?;
                 }
             }
-            self.class = self.node.create_query_class();
         }
     }
 
     /// Completes when the step or its reply is lost.
-    async fn wait_for_loss(&self, probe: &Request, outage: &mut Outage) -> Error {
+    async fn wait_for_loss(
+        &self,
+        probe: &Request,
+        class: Class,
+        timing: StepTiming,
+        outage: &mut Outage,
+    ) -> Error {
         let mut contact_time = Instant::now();
         while contact_time.elapsed() < MAX_SILENCE {
-            sleep(PROBE_INTERVAL).await;
-            let reply = send_small_call(&self.node, self.home, self.class, probe).await;
+            sleep(timing.probe_interval).await;
+            let reply = send_small_call(&self.node, self.home, class, probe).await;
             match reply.and_then(|reply| decode_message(&reply)) {
                 Ok(true) => (contact_time, outage.start_time) = (Instant::now(), None),
                 Ok(false) => break,

@@ -1,14 +1,22 @@
-//! The client's side of a transaction that writes to another home.
+//! The client's side of a transaction that writes to other homes.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
 use cutwise_algebra::Plan;
 use cutwise_encoding::{decode_batch, encode_batch};
 use cutwise_runtime::{run_blocking, run_compute_unless};
 use cutwise_transport::MAX_MESSAGE_BYTES;
-use cutwise_types::{Batch, Error, NodeId, Result, SqlState, TableId, truncate_text};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId, truncate_text};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 
-use super::channel::Channel;
+use super::channel::{Channel, StepTiming};
 use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
 use crate::commit::{MAX_QUOTED_CHARACTERS, describe_unknown_outcome, find_committed_table};
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::settings::UNAVAILABLE_TIMEOUT;
 use crate::{Session, StatementResult};
 
@@ -21,24 +29,46 @@ const MAX_COMPRESSION_RATIO: usize = 16;
 /// Leaves room for the notices in a reply.
 const MAX_REPLY_ROW_BYTES: usize = MAX_MESSAGE_BYTES - (1 << 20);
 
-pub struct RoutedTransaction {
-    channel: Channel,
-    sequence_number: u64,
-    /// The earliest savepoint that was restored since the home last confirmed a step.
-    rollback_id: Option<u64>,
-    /// Whether the latest step commits.
-    is_committing: bool,
+/// A prepared write blocks queries, so it waits only this long for an unreachable home.
+const PREPARE_OUTAGE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The remote sessions of a transaction. Only those of the homes in `WriteSet::routed_tables` have writes.
+#[derive(Default)]
+pub struct RemoteSessions {
+    /// Shared with the steps that run beside the session's own part of a statement.
+    channels: Arc<Mutex<BTreeMap<NodeId, Arc<Channel>>>>,
+    /// The channel of the latest step, if that commits.
+    committing_channel: Option<Arc<Channel>>,
     is_committed: bool,
+    /// Whether every home has staged its writes.
+    pub is_staged: bool,
 }
 
-impl RoutedTransaction {
-    pub fn may_have_committed(&self) -> bool {
-        self.is_committed || self.is_committing && self.channel.is_in_doubt
+impl RemoteSessions {
+    pub fn is_empty(&self) -> bool {
+        self.channels.lock().is_empty()
     }
 
-    pub fn record_rollback(&mut self, savepoint_id: u64) {
-        self.rollback_id = Some(self.rollback_id.map_or(savepoint_id, |id| id.min(savepoint_id)));
+    pub fn may_have_committed(&self) -> bool {
+        self.is_committed || self.find_in_doubt_home().is_some()
     }
+
+    pub fn record_rollback(&self, savepoint_id: u64) {
+        self.channels.lock().values().for_each(|channel| channel.record_rollback(savepoint_id));
+    }
+
+    fn find_in_doubt_home(&self) -> Option<NodeId> {
+        self.committing_channel
+            .as_ref()
+            .filter(|channel| channel.is_in_doubt())
+            .map(|each| each.home)
+    }
+}
+
+fn create_rollback_error() -> Error {
+    let message = "the node rolled the transaction back, after a restart, a timeout or the \
+                   termination of its session";
+    Error::new(SqlState::UNAVAILABLE, message)
 }
 
 pub async fn encode_rows(rows: Batch) -> Vec<u8> {
@@ -66,19 +96,11 @@ pub async fn check_reply_size(rows: Batch) -> Result<()> {
     .await
 }
 
-pub(super) async fn decode_rows(bytes: Vec<u8>) -> Result<Batch> {
+pub(super) async fn decode_rows(bytes: Bytes) -> Result<Batch> {
     run_compute_unless(bytes.len() <= MAX_INLINE_BYTES, move || decode_batch(&bytes)).await
 }
 
 impl Session {
-    /// Returns the other node that has uncommitted writes of the transaction.
-    pub(crate) fn get_routed_home(&self) -> Option<NodeId> {
-        let routed = self.transaction.routed.as_ref();
-        routed
-            .filter(|_| !self.transaction.writes.routed_tables.is_empty())
-            .map(|routed| routed.channel.home)
-    }
-
     /// Runs an `INSERT`, `UPDATE` or `DELETE` on `home`. If it is the whole transaction, the home also
     /// commits it, and so can retry it after a conflict.
     pub(crate) async fn forward_statement(
@@ -95,7 +117,7 @@ impl Session {
         let output = self.forward_operation(home, operation, self.is_whole_transaction).await?;
         let mut result = StatementResult::from_tag(output.tag);
         if let Some((columns, rows)) = columns.zip(output.rows) {
-            let batch = decode_rows(rows).await?;
+            let batch = decode_rows(rows.into()).await?;
             result.rows = Some(self.hold_rows(columns, batch)?);
         }
         Ok(result)
@@ -123,23 +145,39 @@ impl Session {
         Ok(())
     }
 
-    /// Returns the home that must run `plan`, because it reads the transaction's writes there.
-    pub(crate) fn find_query_home(&self, plan: &Plan) -> Option<NodeId> {
-        let tables = &self.transaction.writes.routed_tables;
-        self.get_routed_home().filter(|&home| {
-            plan.list_scans()
-                .iter()
-                .any(|scan| tables.contains(&scan.table) && scan.homes.contains(home))
-        })
+    /// Returns the homes on which `plan` reads uncommitted writes of the transaction.
+    pub(crate) fn list_written_homes(&self, plan: &Plan) -> NodeSet {
+        let (writes, mut homes) = (&self.transaction.writes, NodeSet::new());
+        for scan in plan.list_scans().iter().filter(|scan| scan.table < FIRST_PROVISIONAL_TABLE_ID)
+        {
+            let routed = writes.routed_tables.iter().filter(|(_, each)| each.contains(&scan.table));
+            let own_home = writes.tables.contains_key(&scan.table).then(|| self.node.get_id());
+            let written_homes = routed.map(|(&home, _)| home).chain(own_home);
+            homes.extend(written_homes.filter(|&home| scan.homes.contains(home)));
+        }
+        homes
+    }
+
+    /// Returns the other home that must run `plan`, because it reads the transaction's writes there.
+    pub(crate) fn find_query_home(&self, plan: &Plan) -> Result<Option<NodeId>> {
+        let homes = self.list_written_homes(plan);
+        if homes.len() > 1 {
+            return Err(Error::unsupported(
+                "a statement that reads its transaction's writes on several homes",
+            ));
+        }
+        Ok(homes.first().filter(|&home| home != self.node.get_id()))
     }
 
     pub(crate) async fn forward_query(&mut self, home: NodeId, plan: Plan) -> Result<Batch> {
         let output = self.forward_operation(home, Operation::Query(plan), false).await?;
-        decode_rows(output.rows.unwrap_or_default()).await
+        decode_rows(output.rows.unwrap_or_default().into()).await
     }
 
+    /// Commits the transaction if all its writes are on one other home.
     pub(crate) async fn commit_routed_writes(&mut self) -> Result<()> {
-        let Some(home) = self.get_routed_home() else { return Ok(()) };
+        let home = self.transaction.writes.routed_tables.keys().next().copied();
+        let Some(home) = home.filter(|_| !self.is_distributed()) else { return Ok(()) };
         let interruption = self.wait_for_interruption();
         let result = tokio::select! {
             biased;
@@ -151,19 +189,73 @@ impl Session {
 
     /// Turns `error` into 40003 if the home may have committed.
     pub(crate) fn classify_routed_error(&self, error: Error) -> Error {
-        let outcome = match &self.transaction.routed {
-            Some(routed) if routed.is_committed => "committed, but its result is lost",
-            Some(routed) if routed.is_committing && routed.channel.is_in_doubt => {
-                let topology = self.node.mesh.get_topology();
-                &describe_unknown_outcome(topology.get_name(routed.channel.home))
-            }
-            _ => return error,
+        let outcome = match self.transaction.routed.find_in_doubt_home() {
+            _ if self.transaction.routed.is_committed => "committed, but its result is lost",
+            Some(home) => &describe_unknown_outcome(self.node.mesh.get_topology().get_name(home)),
+            None => return error,
         };
         let statement = truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS);
         Error::new(
             SqlState::OUTCOME_UNKNOWN,
             format!("the statement \"{statement}\" {outcome}: {error}"),
         )
+    }
+
+    /// Returns the channel to `home`. If that has no writes, it is one to a new remote session.
+    fn obtain_channel(&self, home: NodeId) -> impl Future<Output = Result<Arc<Channel>>> + use<> {
+        let (node, user) = (self.node.clone(), self.get_user());
+        let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        let has_writes = self.transaction.writes.routed_tables.contains_key(&home);
+        let channels = self.transaction.routed.channels.clone();
+        async move {
+            if has_writes {
+                return channels.lock().get(&home).cloned().ok_or_else(create_rollback_error);
+            }
+            let channel = Arc::new(Channel::open(node, home, &user, timeout).await?);
+            channels.lock().insert(home, channel.clone());
+            Ok(channel)
+        }
+    }
+
+    fn record_routed_tables(&mut self, home: NodeId, operation: &Operation) {
+        for table in operation.list_written_tables() {
+            self.transaction.writes.routed_tables.entry(home).or_default().insert(table);
+        }
+    }
+
+    pub(crate) fn forward_to_written_homes(
+        &mut self,
+        operation: Operation,
+    ) -> Result<impl Future<Output = Result<Vec<StepOutput>>> + use<>> {
+        let homes = self.transaction.writes.routed_tables.keys();
+        self.forward_to_homes(homes.map(|&home| (home, operation.clone())).collect())
+    }
+
+    /// Returns a future that runs each operation on its home, and ends at the first error. Each
+    /// [allows a newer catalog](Operation::allows_newer_catalog).
+    pub(crate) fn forward_to_homes(
+        &mut self,
+        operations: Vec<(NodeId, Operation)>,
+    ) -> Result<impl Future<Output = Result<Vec<StepOutput>>> + use<>> {
+        let (home_count, mut steps) = (operations.len(), Vec::new());
+        for (home, operation) in operations {
+            let timeout = match operation {
+                Operation::Prepare { .. } => PREPARE_OUTAGE_TIMEOUT,
+                _ => self.get_settings().get_duration(UNAVAILABLE_TIMEOUT),
+            };
+            let (context, channel) =
+                (self.describe_routed_write(home, &operation), self.obtain_channel(home));
+            self.record_routed_tables(home, &operation);
+            let step = self.build_step(operation, false)?;
+            let run_step = async move {
+                match channel.await?.send_step(step, StepTiming::new(timeout, home_count)).await? {
+                    StepReply::Finished(output) => Ok(output),
+                    _ => Err(create_rollback_error()),
+                }
+            };
+            steps.push(async move { run_step.await.map_err(|error| error.add_context(context))? });
+        }
+        Ok(try_join_all(steps))
     }
 
     async fn forward_operation(
@@ -174,31 +266,20 @@ impl Session {
     ) -> Result<StepOutput> {
         // Waiting for another node must not block this node's writers.
         self.release_retry_locks().await?;
-        let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        let timing = StepTiming::new(self.get_settings().get_duration(UNAVAILABLE_TIMEOUT), 1);
         let context = self.describe_routed_write(home, &operation);
-        if self.get_routed_home().is_none() {
-            let channel = Channel::open(self.node.clone(), home, &self.get_user(), timeout).await;
-            self.transaction.routed = Some(RoutedTransaction {
-                channel: channel.map_err(|error| error.add_context(&context))?,
-                sequence_number: 0,
-                rollback_id: None,
-                is_committing: false,
-                is_committed: false,
-            });
-        }
+        let channel =
+            self.obtain_channel(home).await.map_err(|error| error.add_context(&context))?;
         let earlier_tables = self.transaction.writes.routed_tables.clone();
         loop {
-            let mut step = self.build_step(operation.clone(), is_last)?;
-            self.transaction.writes.routed_tables.extend(operation.get_written_table());
-            let routed = self.transaction.routed.as_mut().expect("the channel is open");
-            routed.sequence_number += 1;
-            routed.is_committing = is_last;
-            (step.sequence_number, step.rollback_id) = (routed.sequence_number, routed.rollback_id);
-            let reply = routed.channel.send_step(step, timeout).await;
+            let step = self.build_step(operation.clone(), is_last)?;
+            self.record_routed_tables(home, &operation);
+            self.transaction.routed.committing_channel = is_last.then(|| channel.clone());
+            let reply = channel.send_step(step, timing).await;
             match reply.map_err(|error| error.add_context(&context))? {
                 StepReply::Finished(output) => {
                     let mut output = output?;
-                    (routed.rollback_id, routed.is_committed) = (None, is_last);
+                    self.transaction.routed.is_committed = is_last;
                     if is_last {
                         self.transaction.writes.routed_tables.clear();
                     }
@@ -217,9 +298,7 @@ impl Session {
                         .exclude_homes(&self.bound_catalog.topology, &homes));
                 }
                 StepReply::UnknownSession => {
-                    let message = "the node rolled the transaction back, after a restart, a \
-                                   timeout or the termination of its session";
-                    return Err(Error::new(SqlState::UNAVAILABLE, message).add_context(&context));
+                    return Err(create_rollback_error().add_context(&context));
                 }
             }
         }
@@ -232,6 +311,7 @@ impl Session {
         let binding = Binding::new(&operation, self.bound_catalog.clone(), view_names);
         match &operation {
             Operation::Commit => {}
+            _ if operation.allows_newer_catalog() => {}
             // The rows are complete, and so depend only on the columns that they have.
             Operation::Copy { table, .. } => {
                 let table = binding.catalog.get_table_by_id(*table);
@@ -250,7 +330,14 @@ impl Session {
             sequence_number: 0,
             catalog_version: catalog.version,
             view_names: binding.view_names,
-            statement_text: truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS).into(),
+            statement_text: match operation {
+                Operation::Stage | Operation::Prepare { .. } => "COMMIT".into(),
+                _ => truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS).into(),
+            },
+            new_tables: self.transaction.writes.catalog.as_ref().map(|catalog| {
+                let tables = catalog.tables.values();
+                tables.filter(|table| table.id >= FIRST_PROVISIONAL_TABLE_ID).cloned().collect()
+            }),
             settings: self.get_settings().list_overrides(),
             rollback_id: None,
             seen_nodes: self.node_selection.find_seen_nodes().cloned(),
@@ -268,9 +355,9 @@ impl Session {
     }
 
     fn describe_routed_write(&self, home: NodeId, operation: &Operation) -> String {
-        let (catalog, mut tables) =
-            (self.node.catalog.get_snapshot(), self.transaction.writes.routed_tables.clone());
-        tables.extend(operation.get_written_table());
+        let (catalog, tables) = (self.get_catalog(), &self.transaction.writes.routed_tables);
+        let mut tables = tables.get(&home).cloned().unwrap_or_default();
+        tables.extend(operation.list_written_tables());
         let names =
             tables.iter().filter_map(|&id| Some(catalog.get_table_by_id(id)?.name.as_str()));
         let names = Vec::from_iter(names).join(", ");

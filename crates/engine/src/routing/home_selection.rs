@@ -1,12 +1,12 @@
-//! Finds the home that a statement writes to. A transaction has only one.
+//! Finds the homes that a statement writes to, and checks that it may.
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_query::format_node_names;
-use cutwise_sql::HOME_COLUMN_NAME;
-use cutwise_types::{Column, Error, NodeId, Result, SqlState, TableSchema};
+use cutwise_query::{find_named_home, format_node_names};
+use cutwise_types::{Column, Error, NodeId, NodeSet, Result, SqlState, TableSchema};
 
 use crate::Session;
 use crate::binding::CATALOG_REFRESH_TIMEOUT;
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::settings::{HOME, SCOPE};
 use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
 
@@ -22,46 +22,41 @@ pub fn find_home_node(catalog: &CatalogSnapshot, name: &str) -> Result<Option<No
 }
 
 impl Session {
-    /// Returns the node that all `names` have, or `None` if there are no rows.
-    pub(crate) async fn find_row_home(
+    /// Returns the homes that `names` has. A node may be newer than this node's catalog.
+    pub(crate) async fn find_row_homes(
         &mut self,
         table: &TableSchema,
         names: &Column,
-    ) -> Result<Option<NodeId>> {
-        if names.count_nulls() > 0 {
-            let message =
-                format!("null value in column \"{HOME_COLUMN_NAME}\" violates not-null constraint");
-            return Err(Error::new(SqlState::NOT_NULL_VIOLATION, message));
+    ) -> Result<NodeSet> {
+        let (catalog, mut homes, mut previous) = (&self.node.catalog, NodeSet::new(), None);
+        let mut topology = catalog.get_snapshot().topology.clone();
+        for name in names.iter() {
+            if previous.as_ref() == Some(&name) {
+                continue;
+            }
+            if !name.is_null() && find_named_home(&topology, &name).is_err() {
+                let _ = tokio::time::timeout(CATALOG_REFRESH_TIMEOUT, catalog.refresh()).await;
+                topology = catalog.get_snapshot().topology.clone();
+            }
+            homes.insert(find_named_home(&topology, &name)?);
+            previous = Some(name);
         }
-        let Some(first) = names.iter().next() else { return Ok(None) };
-        let name = first.as_text().unwrap_or_default();
-        if let Some(other) = names.iter().find(|other| *other != first) {
-            return Err(create_two_homes_error(name, other.as_text().unwrap_or_default()));
-        }
-        let home = self.find_node(name).await?;
-        match table.pinned_nodes.as_ref().filter(|homes| !homes.contains(home)) {
-            None => Ok(Some(home)),
-            Some(homes) => Err(Error::new(
-                SqlState::UNSUPPORTED,
-                format!(
-                    "table \"{}\" has no fragment on node {name}; its home nodes are {}",
-                    table.name,
-                    format_node_names(&self.bound_catalog.topology, homes)
-                ),
-            )),
-        }
+        homes.iter().try_for_each(|home| self.check_row_home(table, home))?;
+        Ok(homes)
     }
 
-    async fn find_node(&mut self, name: &str) -> Result<NodeId> {
-        let catalog = &self.node.catalog;
-        if catalog.get_snapshot().topology.find_node(name).is_none() {
-            // The node may be newer than this node's catalog.
-            let _ = tokio::time::timeout(CATALOG_REFRESH_TIMEOUT, catalog.refresh()).await;
-        }
-        catalog.get_snapshot().topology.find_node(name).ok_or_else(|| {
-            let message = format!("{HOME_COLUMN_NAME} names node \"{name}\", which does not exist");
-            Error::new(SqlState::UNDEFINED_OBJECT, message)
-        })
+    pub(crate) fn check_row_home(&self, table: &TableSchema, home: NodeId) -> Result<()> {
+        let Some(homes) = table.pinned_nodes.as_ref().filter(|homes| !homes.contains(home)) else {
+            return Ok(());
+        };
+        let topology = self.node.catalog.get_snapshot().topology.clone();
+        let message = format!(
+            "table \"{}\" has no fragment on node {}; its home nodes are {}",
+            table.name,
+            topology.get_name(home),
+            format_node_names(&topology, homes)
+        );
+        Err(Error::new(SqlState::UNSUPPORTED, message))
     }
 
     /// Fails unless the transaction may write to `table` on `home`. Returns whether that is another node.
@@ -70,17 +65,13 @@ impl Session {
             return Ok(false);
         }
         let topology = self.node.catalog.get_snapshot().topology.clone();
-        let writes = &self.transaction.writes;
-        let has_writes = writes.catalog.is_some()
-            || writes.tables.keys().any(|&id| id < FIRST_TEMPORARY_TABLE_ID);
-        let current_home = self.get_routed_home().or(has_writes.then(|| self.node.get_id()));
-        if let Some(current_home) = current_home.filter(|&current_home| current_home != home) {
-            return Err(create_two_homes_error(
-                topology.get_name(current_home),
-                topology.get_name(home),
-            ));
+        let (writes, is_remote) = (&self.transaction.writes, home != self.node.get_id());
+        if writes.catalog.is_some()
+            && (is_remote || !writes.routed_tables.is_empty())
+            && (table.id < FIRST_PROVISIONAL_TABLE_ID || !self.list_written_tables().is_empty())
+        {
+            return Err(create_mixed_ddl_error());
         }
-        let is_remote = home != self.node.get_id();
         if is_remote && self.get_settings().has_value(SCOPE, "local") {
             let name = topology.get_name(home);
             return Err(Error::unsupported(format_args!(
@@ -91,10 +82,8 @@ impl Session {
     }
 }
 
-fn create_two_homes_error(first_name: &str, second_name: &str) -> Error {
-    let message = format!(
-        "a transaction writes to one home, not to both \"{first_name}\" and \"{second_name}\"; use \
-         a transaction for each, or split a file with cutwise load"
-    );
+pub fn create_mixed_ddl_error() -> Error {
+    let message = "a transaction with DDL and writes to other nodes may write only to the tables that \
+                   it creates; use separate transactions";
     Error::new(SqlState::UNSUPPORTED, message)
 }

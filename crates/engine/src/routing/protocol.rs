@@ -11,9 +11,10 @@ use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_query::is_binding_valid;
 use cutwise_sql::{OnConflict, Returning};
-use cutwise_types::{Error, Result, SqlState, TableId};
+use cutwise_types::{Error, NodeId, Result, SqlState, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
+use super::home_change::HomeChange;
 use crate::readable_nodes::{ExcludedHomes, SeenNodes};
 
 /// A remote session rolls back after this long without a message.
@@ -29,6 +30,17 @@ pub enum Request {
     Session {
         session_id: u64,
         message: SessionMessage,
+    },
+    /// The reply is a block of the rows that a query has left for `home`, as an `Option<Bytes>`.
+    ReadRows {
+        id: u64,
+        home: NodeId,
+        index: u32,
+    },
+    /// `home` has read all those rows. There is no reply.
+    ReleaseRows {
+        id: u64,
+        home: NodeId,
     },
 }
 
@@ -62,6 +74,8 @@ pub struct Step {
     pub operation: Operation,
     /// `None` if the statement did not read `cutwise.nodes`.
     pub seen_nodes: Option<SeenNodes>,
+    /// The tables that the transaction creates, if it has DDL. It writes no other on this home.
+    pub new_tables: Option<Vec<Arc<TableSchema>>>,
 }
 
 /// Rows are encoded batches with every column of the table.
@@ -88,6 +102,14 @@ pub enum Operation {
     /// A query that must see the transaction's writes.
     Query(Plan),
     Commit,
+    /// This home's part of a statement that writes to several.
+    Apply(Box<HomeChange>),
+    /// The first step of a commit on several homes.
+    Stage,
+    /// The second step, which ends the remote transaction.
+    Prepare {
+        transaction_id: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +126,8 @@ pub enum StepReply {
 #[derive(Default, Serialize, Deserialize)]
 pub struct StepOutput {
     pub tag: String,
+    /// Only `Apply` sets it.
+    pub row_count: u64,
     /// An encoded batch.
     pub rows: Option<Vec<u8>>,
     pub notices: Vec<String>,
@@ -120,13 +144,19 @@ pub struct Binding {
 }
 
 impl Operation {
-    pub fn get_written_table(&self) -> Option<TableId> {
+    pub fn list_written_tables(&self) -> Vec<TableId> {
         match self {
             Self::Insert { table, .. } | Self::Copy { table, .. } | Self::Modify { table, .. } => {
-                Some(*table)
+                vec![*table]
             }
-            Self::Query(_) | Self::Commit => None,
+            Self::Apply(change) => change.tables.iter().map(|&(table, _)| table).collect(),
+            Self::Query(_) | Self::Commit | Self::Stage | Self::Prepare { .. } => Vec::new(),
         }
+    }
+
+    /// Whether the home checks the definitions itself, and so may have a later catalog version.
+    pub fn allows_newer_catalog(&self) -> bool {
+        matches!(self, Self::Apply(_) | Self::Stage | Self::Prepare { .. })
     }
 }
 
@@ -136,7 +166,7 @@ impl Binding {
         catalog: Arc<CatalogSnapshot>,
         view_names: Vec<String>,
     ) -> Self {
-        let mut tables = Vec::from_iter(operation.get_written_table());
+        let mut tables = operation.list_written_tables();
         if let Operation::Modify { plan, .. } | Operation::Query(plan) = operation {
             tables.extend(plan.list_scans().iter().map(|scan| scan.table));
         }

@@ -4,23 +4,29 @@ use std::sync::Arc;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_sql::{Insert, InsertHome, Modification, Query, Statement};
-use cutwise_types::{Column, Error, Result, TableId, Value};
+use cutwise_sql::{Insert, InsertHome, Modification, ModifiedHomes, Query, Statement};
+use cutwise_types::{Column, Error, Result, TableId, TableSchema, Value};
 
-use super::forwarding::{decode_rows, encode_rows};
+use super::forwarding::{check_reply_size, decode_rows, encode_rows};
+use super::home_change::ChangeOutput;
 use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
+use crate::commit::{Progress, convert_damage_error};
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::login::Login;
 use crate::readable_nodes::NodeSelection;
+use crate::session::run_until_interrupted;
 use crate::settings::{IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, Settings};
+use crate::transaction::Transaction;
 use crate::{Command, Session, TransactionStatus};
 
 impl Session {
     pub(super) async fn execute_step(&mut self, step: Step) -> StepReply {
         self.discard_cancellation();
         (self.node_selection, self.is_binding_outdated) = Default::default();
+        let allows_newer_catalog = step.operation.allows_newer_catalog();
         let bound_version = step.catalog_version;
         let result = match self.node.catalog.wait_for_version(bound_version).await {
-            Ok(catalog) if catalog.version > bound_version => {
+            Ok(catalog) if catalog.version > bound_version && !allows_newer_catalog => {
                 return StepReply::NewerCatalog(catalog.version);
             }
             Ok(catalog) => self.apply_step(step, catalog).await,
@@ -31,7 +37,7 @@ impl Session {
                 return StepReply::UnreadableHomes(homes);
             }
             let version = self.node.catalog.get_snapshot().version;
-            if self.is_binding_outdated && version > bound_version {
+            if self.is_binding_outdated && version > bound_version && !allows_newer_catalog {
                 return StepReply::NewerCatalog(version);
             }
             self.fail_transaction();
@@ -47,6 +53,7 @@ impl Session {
         catalog: Arc<CatalogSnapshot>,
     ) -> Result<StepOutput> {
         self.adopt_session_state(&step)?;
+        self.adopt_new_tables(&catalog, step.new_tables);
         let get_table = |id: TableId| {
             let table = catalog.get_table_by_id(id).cloned();
             table.ok_or_else(|| Error::internal(format!("table {id:?} is not in the catalog")))
@@ -60,10 +67,17 @@ impl Session {
             Operation::Commit => {
                 return self.finish_pipeline().await.map(|()| StepOutput::default());
             }
+            operation @ (Operation::Apply(_) | Operation::Stage | Operation::Prepare { .. }) => {
+                self.start_statement_timer()?;
+                (self.is_whole_transaction, self.bound_catalog) = (!step.is_in_block, catalog);
+                let interruption = self.wait_for_interruption();
+                let execution = Box::pin(self.execute_distributed_step(operation));
+                return run_until_interrupted(interruption, execution).await;
+            }
             Operation::Copy { table, rows, stays_readable } => {
                 self.start_statement_timer()?;
                 self.is_whole_transaction = !step.is_in_block;
-                let (table, mut rows) = (get_table(table)?, decode_rows(rows).await?);
+                let (table, mut rows) = (get_table(table)?, decode_rows(rows.into()).await?);
                 // Columns may have been added since the `COPY` began.
                 let build_nulls = || Arc::new(Column::repeat(&Value::Null, rows.row_count));
                 rows.columns.resize_with(table.columns.len(), build_nulls);
@@ -76,7 +90,7 @@ impl Session {
             Operation::Insert { table, rows, on_conflict, returning } => {
                 let table = get_table(table)?;
                 let types = table.columns.iter().map(|column| column.data_type.clone());
-                let source = Plan::from_batch(types, &decode_rows(rows).await?);
+                let source = Plan::from_batch(types, &decode_rows(rows.into()).await?);
                 Statement::Insert(Insert {
                     table,
                     source,
@@ -87,9 +101,9 @@ impl Session {
                 })
             }
             Operation::Modify { table, is_update, plan, returning } => {
-                let (table, home) = (get_table(table)?, Some(self.node.get_id()));
+                let (table, homes) = (get_table(table)?, ModifiedHomes::One(self.node.get_id()));
                 let construct = if is_update { Statement::Update } else { Statement::Delete };
-                construct(Modification { table, home, plan, returning })
+                construct(Modification { table, homes, plan, returning })
             }
             Operation::Query(plan) => Statement::Query(Query { plan, columns: Vec::new() }),
         };
@@ -100,7 +114,53 @@ impl Session {
             None => None,
         };
         let (notices, warnings) = (self.take_notices(), self.take_warnings());
-        Ok(StepOutput { tag: result.tag, rows, notices, warnings })
+        Ok(StepOutput { tag: result.tag, row_count: 0, rows, notices, warnings })
+    }
+
+    async fn execute_distributed_step(&mut self, operation: Operation) -> Result<StepOutput> {
+        let mut output = StepOutput::default();
+        match operation {
+            Operation::Apply(change) => {
+                let ChangeOutput { row_count, rows } =
+                    self.apply_change(*change).await.map_err(convert_damage_error)?;
+                (output.row_count, output.warnings) = (row_count, self.take_warnings());
+                if let Some(rows) = rows {
+                    check_reply_size(rows.clone()).await?;
+                    output.rows = Some(encode_rows(rows).await);
+                }
+            }
+            Operation::Prepare { transaction_id } => {
+                let result = self.prepare_home_writes(transaction_id).await;
+                result.map_err(|error| self.classify_commit_error(error, &Progress::default()))?;
+                self.transaction = Transaction::default();
+            }
+            _ => self.stage_home_writes().await.map_err(convert_damage_error)?,
+        }
+        Ok(output)
+    }
+
+    /// Lets the session write to the tables that the client's transaction creates. They may have been
+    /// altered or dropped since its last step.
+    fn adopt_new_tables(
+        &mut self,
+        catalog: &CatalogSnapshot,
+        tables: Option<Vec<Arc<TableSchema>>>,
+    ) {
+        let writes = &mut self.transaction.writes;
+        writes.catalog = tables.map(|tables| {
+            let mut catalog = catalog.clone();
+            catalog.tables.extend(tables.into_iter().map(|table| (table.name.clone(), table)));
+            Arc::new(catalog)
+        });
+        writes.tables.retain(|&id, table| {
+            let Some(catalog) =
+                writes.catalog.as_ref().filter(|_| id >= FIRST_PROVISIONAL_TABLE_ID)
+            else {
+                return true;
+            };
+            let schema = catalog.get_table_by_id(id);
+            schema.map(|schema| Arc::make_mut(table).schema = schema.clone()).is_some()
+        });
     }
 
     /// Copies the settings, savepoints and transaction status of the client's session.

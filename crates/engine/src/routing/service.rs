@@ -45,6 +45,13 @@ pub async fn serve_routed_writes(node: Node) {
                     None => encode_message(&StepReply::UnknownSession),
                 }
             }
+            Ok(Request::ReadRows { id, home, index }) => {
+                encode_message(&node.executor.get_retained_outputs().read_block(id, home, index))
+            }
+            Ok(Request::ReleaseRows { id, home }) => {
+                node.executor.get_retained_outputs().release_rows(id, home);
+                continue;
+            }
             Err(_) => continue,
         };
         if let Some(address) = request.reply_address {

@@ -23,7 +23,6 @@ async fn each_kind_of_write_runs_on_the_home_that_it_names() {
          0: INSERT INTO counters (cutwise_node, id) SELECT 's003', 0 WHERE false => INSERT 0 0
          0: INSERT INTO counters (cutwise_node, id) VALUES ('s999', 1) => 42704 s999
          0: INSERT INTO regions (name, cutwise_node) VALUES ('south', 's002') => 0A000 home nodes are s001
-         0: DELETE FROM counters WHERE cutwise_node IN ('s002', 's003') => 0A000 confined
          0: CREATE ROLE viewer READONLY PASSWORD 'example' => CREATE ROLE
          1@viewer: DELETE FROM counters WHERE cutwise_node = 's002' => 42501
          0: SET cutwise.scope = 'local'; INSERT INTO counters (cutwise_node, id) VALUES ('s002', 9) => 0A000 scope",
@@ -41,7 +40,7 @@ async fn routed_transaction_reads_its_writes_and_honours_savepoints() {
          2: SELECT id FROM counters => []
          0: SAVEPOINT second; INSERT INTO counters (cutwise_node, id) VALUES ('s002', 2) => 23505
          0: ROLLBACK TO second; SELECT id FROM counters ORDER BY id => [1, 2]
-         0: INSERT INTO counters (id) VALUES (5) => 0A000 one home
+         0: INSERT INTO counters (id) VALUES (5) => INSERT 0 1
          0: ROLLBACK TO second; CREATE TABLE other (id INTEGER) => 0A000 DDL
          0: ROLLBACK TO first; RELEASE empty; COMMIT => COMMIT
          3: BEGIN; DELETE FROM counters WHERE cutwise_node = 's002'; ROLLBACK => ROLLBACK

@@ -21,11 +21,10 @@ async fn constraints_hold_inside_a_fragment_and_a_failed_statement_applies_nothi
 }
 
 #[tokio::test(start_paused = true)]
-async fn update_and_delete_are_confined_to_the_connected_node() {
+async fn predicate_or_scope_confines_a_change_to_the_connected_node() {
     check_on_new_cluster(
         "0: INSERT INTO counters VALUES (1, 10), (2, 20) => INSERT 0 2
          1: INSERT INTO counters SELECT id, total + 1 FROM counters => INSERT 0 2
-         0: UPDATE counters SET total = 0 => 0A000 current_node()
          0: UPDATE counters SET id = 2 WHERE cutwise_node = current_node() => 23505
          0: UPDATE counters SET total = (SELECT max(total) FROM counters) WHERE cutwise_node = current_node() => UPDATE 2
          1: SET cutwise.scope = 'local' => SET
@@ -57,7 +56,6 @@ async fn upsert_on_a_table_with_several_homes_must_name_its_fragment() {
     check_on_new_cluster(
         "0: INSERT INTO counters VALUES (1, 10) => INSERT 0 1
          1: INSERT INTO counters VALUES (1, 11) ON CONFLICT (id) DO UPDATE SET total = 11 => 0A000 cutwise_node, or SET cutwise.scope
-         1: INSERT INTO counters (cutwise_node, id) VALUES ('s001', 2), ('s000', 1) ON CONFLICT (id) DO UPDATE SET total = 11 => 0A000 \"s000\"
          0: INSERT INTO counters (cutwise_node, id) VALUES (NULL, 1) ON CONFLICT (id) DO UPDATE SET total = 11 => 23502 cutwise_node
          0: INSERT INTO counters (cutwise_node, id) SELECT cutwise_node, id FROM counters ON CONFLICT (id) DO UPDATE SET total = 12 RETURNING * => [1|12]
          2: SELECT cutwise_node, * FROM counters => [s000|1|12]

@@ -58,6 +58,8 @@ pub struct QueryProgram {
     /// Whether the ranks measure each operator, and not only each stage.
     pub is_profiled: bool,
     pub result_storage: crate::ResultStorage,
+    /// Whether each rank [retains](super::retained_rows) its rows for the homes of a write.
+    pub retains_rows: bool,
 }
 
 /// Whether an exchange that is far larger than predicted fails the job.

@@ -84,7 +84,34 @@ impl Planner<'_> {
             alternatives = self.distribute_plan(shared_form)?;
         }
         alternatives.extend(self.distribute_plan(plan)?);
-        self.gather_cheapest(&alternatives)
+        match self.options.keeps_rows_in_place {
+            true => self.choose_placement_of_writes(alternatives),
+            false => self.gather_cheapest(&alternatives),
+        }
+    }
+
+    /// Rows that are not on their homes are priced as if they went there through the coordinator.
+    fn choose_placement_of_writes(
+        &self,
+        alternatives: Vec<Rc<PlanAlternative>>,
+    ) -> Result<Rc<PlanAlternative>> {
+        let compute_score = |alternative: &Rc<PlanAlternative>| {
+            let (profile, score) = (&alternative.profile, alternative.cost.get_score());
+            let home = profile.columns.last().map(|column| column.field.to_expr());
+            if home.is_some_and(|home| profile.is_node_name(&home)) {
+                return score;
+            }
+            let gathered = self.gather_rows(alternative, self.context.coordinator);
+            gathered.cost.get_score()
+                + profile.estimate_bytes(profile.row_count) / self.network.link_rate
+        };
+        let scored = alternatives.into_iter().map(|each| (compute_score(&each), each));
+        let (score, cheapest) = (scored.min_by(|left, right| left.0.total_cmp(&right.0)))
+            .ok_or_else(|| Error::internal("the planner found no alternative"))?;
+        // The passes are compared by this score.
+        let mut cheapest = Rc::unwrap_or_clone(cheapest);
+        cheapest.cost.overhead_seconds += score - cheapest.cost.get_score();
+        Ok(Rc::new(cheapest))
     }
 
     /// Fails if the query was cancelled, or its search is too large.

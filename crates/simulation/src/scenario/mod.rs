@@ -4,6 +4,7 @@
 //! spent on a cluster in a steady state.
 
 mod absent_node;
+mod distributed_writes;
 mod narrow_fences;
 mod new_keys;
 mod operations;
@@ -80,6 +81,8 @@ pub enum Schedule {
     OldDisks,
     /// A district restarts without one node, and no operator acts. No seed selects it.
     AbsentNode,
+    /// Writes to several homes. No seed selects it.
+    DistributedWrites,
 }
 
 impl Schedule {
@@ -99,6 +102,7 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
         Schedule::Outage => scenario.run_outage_schedule().await,
         Schedule::AbsentNode => scenario.run_absent_node_schedule().await,
         Schedule::ReplicatedTables => scenario.run_replicated_schedule().await,
+        Schedule::DistributedWrites => scenario.run_distributed_write_schedule().await,
         Schedule::NewKeys => scenario.run_new_key_schedule().await,
         Schedule::NarrowFences => scenario.run_narrow_fence_schedule().await,
         Schedule::Snapshots => scenario.run_snapshot_schedule().await,

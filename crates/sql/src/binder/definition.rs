@@ -109,8 +109,10 @@ impl Binder<'_> {
         let source = create
             .query
             .as_ref()
-            .map(|query| self.bind_table_source(query, &mut schema))
+            .map(|query| self.bind_table_source(query, &mut schema, create.temporary))
             .transpose()?;
+        let has_home_column =
+            source.as_ref().is_some_and(|plan| plan.get_fields().len() > schema.columns.len());
         let has_rows = create.with_data.as_ref().is_none_or(|clause| clause.data);
         let source = source.filter(|_| has_rows);
         reject_features(&[(schema.columns.is_empty(), "a table without columns")])?;
@@ -135,18 +137,43 @@ impl Binder<'_> {
                 .iter()
                 .all(|homes| homes.contains(self.context.get_current_node()));
         reject_features(&[(
-            source.is_some() && !is_home,
+            source.is_some() && !is_home && !has_home_column,
             "CREATE TABLE AS without a fragment on the connected node",
         )])?;
         Ok(match is_temporary || source.is_some() {
-            true => Statement::CreateFilledTable { schema, if_not_exists, is_temporary, source },
+            true => Statement::CreateFilledTable {
+                schema,
+                if_not_exists,
+                is_temporary,
+                source,
+                has_home_column,
+            },
             false => Statement::CreateTable { schema, if_not_exists },
         })
     }
 
-    /// Gives `schema` the columns of `query`.
-    fn bind_table_source(&mut self, query: &ast::Query, schema: &mut TableSchema) -> Result<Plan> {
-        let query = self.bind_result_query(query)?;
+    /// Gives `schema` the columns of `query`. An output column `cutwise_node` becomes the last of the plan.
+    fn bind_table_source(
+        &mut self,
+        query: &ast::Query,
+        schema: &mut TableSchema,
+        is_temporary: bool,
+    ) -> Result<Plan> {
+        let mut query = self.bind_result_query(query)?;
+        let home_index = query.columns.iter().position(|column| column.name == HOME_COLUMN_NAME);
+        if let Some(index) = home_index.filter(|_| !is_temporary) {
+            let (mut fields, data_type) =
+                (query.plan.get_fields(), query.columns.remove(index).data_type);
+            if !data_type.is_text() {
+                let message = format!(
+                    "column \"{HOME_COLUMN_NAME}\" is of type {}, expected text",
+                    format_type_name(&data_type)
+                );
+                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+            }
+            fields[index..].rotate_left(1);
+            query.plan = query.plan.select_fields(fields);
+        }
         for field in query.plan.get_fields() {
             self.reject_stored_vector(&field.to_expr())?;
         }

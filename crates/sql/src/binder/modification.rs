@@ -1,4 +1,4 @@
-//! `UPDATE`, `DELETE` and `TRUNCATE`, which may change only one fragment.
+//! `UPDATE`, `DELETE` and `TRUNCATE`.
 
 use cutwise_algebra::{Plan, Scan, ScanColumn, rename_columns};
 use cutwise_expression::{ColumnId, Expr, fold_constants};
@@ -16,7 +16,7 @@ use crate::parser::fold_identifier;
 use crate::plan_factory::Ranking;
 use crate::predicate::{ColumnSet, derive_implied_predicate, references_any, references_only};
 use crate::properties::plan_references;
-use crate::{Modification, OutputColumn, Privilege, Returning};
+use crate::{Modification, ModifiedHomes, OutputColumn, Privilege, Returning};
 
 /// The clauses that the three statements share.
 struct Clauses<'a> {
@@ -115,7 +115,7 @@ impl Binder<'_> {
             scan.homes = scan.homes.union(&self.context.list_unstarted_nodes());
         }
         let old_row = Vec::from_iter(scan.get_fields().into_iter().take(table.columns.len()));
-        let home_column = ColumnSet::from([scan.columns[table.columns.len()].1.id]);
+        let home = scan.columns[table.columns.len()].1.clone();
         let row_id = self.factory.columns.allocate_field(DataType::BigInt);
         scan.columns.push((ScanColumn::RowId, row_id.clone()));
         if let Some(alias) = clauses.alias {
@@ -134,12 +134,15 @@ impl Binder<'_> {
         }
         let returning =
             self.bind_returning(&table, &name, clauses.returning, &mut joined_columns)?;
+        let mut has_home_predicate = false;
         let plan =
             self.enter_level(scope, Clause::Scalar(clauses.command.get_name()), |binder| {
                 let mut plan = binder.bind_where(plan, clauses.selection)?;
+                has_home_predicate = plan_references(&plan, &ColumnSet::from([home.id]));
                 if !clauses.other_tables.is_empty() {
                     // A row with several join partners is changed once, with an arbitrary partner.
-                    let ranking = Ranking::number_rows(vec![row_id.to_expr()], Vec::new());
+                    let ranking =
+                        Ranking::number_rows(vec![home.to_expr(), row_id.to_expr()], Vec::new());
                     plan = binder.factory.limit_partitions(plan, ranking, 0, Some(1));
                 }
                 let mut exprs = vec![row_id.to_expr()];
@@ -157,12 +160,12 @@ impl Binder<'_> {
                     binder.check_table_privilege(&table, Privilege::Select)?;
                 }
                 exprs.extend(joined_columns.into_iter().map(|column| column.expr));
+                exprs.push(home.to_expr());
                 Ok(plan.project(binder.factory.assign_ids(exprs)))
             })?;
-        let has_home_predicate = plan_references(&plan, &home_column);
         let named_home = self.find_selected_unstarted_node(&plan);
-        let plan = self.finish_plan(plan)?;
-        let home = match list_modified_homes(&plan)[..] {
+        let mut plan = self.finish_plan(plan)?;
+        let homes = match list_modified_homes(&plan)[..] {
             // Other scans of an unstarted node are empty, which can remove the scan of the target.
             [] => match named_home {
                 Some(home)
@@ -174,21 +177,15 @@ impl Binder<'_> {
                     );
                     return Err(Error::new(SqlState::UNAVAILABLE, message));
                 }
-                _ => None,
+                _ => ModifiedHomes::None,
             },
-            [home] if has_home_predicate || home == self.context.get_current_node() => Some(home),
-            _ if self.is_describing() => None,
-            _ => {
-                let remedy =
-                    "add the predicate cutwise_node = current_node() or cutwise_node = 'NAME'";
-                return Err(self.create_confinement_error(
-                    clauses.command.get_name(),
-                    &table,
-                    remedy,
-                ));
-            }
+            [home] => ModifiedHomes::One(home),
+            _ => ModifiedHomes::Several,
         };
-        Ok(Modification { table, home, plan, returning })
+        if homes != ModifiedHomes::Several {
+            plan = remove_last_column(plan);
+        }
+        Ok(Modification { table, homes, plan, returning })
     }
 
     /// Returns an unstarted node that satisfies all conditions on some `cutwise_node` column of `plan`.
@@ -319,6 +316,16 @@ impl Binder<'_> {
         }
         Ok(Some(returning))
     }
+}
+
+fn remove_last_column(mut plan: Plan) -> Plan {
+    if let Plan::Project { columns, .. } = &mut plan {
+        columns.pop();
+        return plan;
+    }
+    let mut fields = plan.get_fields();
+    fields.pop();
+    plan.select_fields(fields)
 }
 
 /// Returns the homes that pruning left in the scan that yields row ids.

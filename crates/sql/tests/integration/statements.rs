@@ -1,35 +1,45 @@
 //! Behavior that PostgreSQL cannot be the oracle for.
 
 use cutwise_algebra::Plan;
-use cutwise_sql::{CopyFormat, CopyOptions, Statement, describe, parse};
+use cutwise_sql::{CopyFormat, CopyOptions, ModifiedHomes, Statement, describe, parse};
 use cutwise_types::{NodeId, NodeSet, SqlState};
 use itertools::Itertools;
 
 use crate::catalog::Catalog;
 
 #[test]
-fn modifications_must_be_confined_to_the_current_node() {
+fn modification_outputs_the_home_only_if_it_may_change_several() {
     let mut catalog = Catalog::new();
+    let has_several_homes = |catalog: &Catalog, sql: &str| {
+        let (Statement::Update(change) | Statement::Delete(change)) =
+            catalog.bind_text(sql).unwrap()
+        else {
+            panic!("{sql}")
+        };
+        let has_several_homes = change.homes == ModifiedHomes::Several;
+        let row_width = if sql.starts_with("UPDATE") { change.table.columns.len() } else { 0 };
+        assert_eq!(change.plan.get_fields().len(), 1 + row_width + usize::from(has_several_homes));
+        has_several_homes
+    };
     for sql in [
         "DELETE FROM notes",
-        "TRUNCATE notes",
+        "DELETE FROM feeders",
         "UPDATE meters SET feeder = 1 WHERE cutwise_node = 's2'",
         "UPDATE meters SET feeder = 1 WHERE id = 2 AND cutwise_node = current_node()",
         "DELETE FROM meters WHERE cutwise_node = 's1' AND id IN (SELECT meter FROM readings)",
     ] {
-        assert_eq!(catalog.bind_text(sql).err(), None, "{sql}");
+        assert!(!has_several_homes(&catalog, sql), "{sql}");
     }
     for sql in [
         "DELETE FROM meters WHERE id = 2",
-        "TRUNCATE notes, feeders",
         "DELETE FROM meters WHERE cutwise_node = current_node() OR id = 2",
         "UPDATE meters SET feeder = 1 WHERE cutwise_node IN ('s1', 's2')",
         "DELETE FROM meters USING readings r WHERE id = meter AND r.cutwise_node = current_node()",
     ] {
         catalog.is_local_scope = false;
-        assert!(catalog.bind_text(sql).unwrap_err().message.contains("must be confined"), "{sql}");
+        assert!(has_several_homes(&catalog, sql), "{sql}");
         catalog.is_local_scope = true;
-        assert_eq!(catalog.bind_text(sql).err(), None, "{sql}");
+        assert!(!has_several_homes(&catalog, sql), "{sql}");
     }
 }
 

@@ -43,6 +43,17 @@ pub(crate) enum Change {
         deletions: Vec<(TableId, SetReference)>,
         changes: Vec<TableChange>,
     },
+    /// This home's part of a write to several homes. It becomes an [intent](super::intents).
+    Prepare {
+        number: u64,
+        deletions: Vec<(TableId, SetReference)>,
+        changes: Vec<TableChange>,
+    },
+    /// Ends an intent. It changes no read, because each applies the same outcome by itself.
+    Resolve {
+        number: u64,
+        is_committed: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -87,7 +98,7 @@ impl Entry {
                 Change::Configure { incarnation, .. } | Change::Start { incarnation, .. } => {
                     incarnation
                 }
-                Change::Write(_) | Change::BulkWrite { .. } => previous.incarnation,
+                _ => previous.incarnation,
             },
             sequence: previous.sequence.saturating_add(1),
             checksum: xxh3_64_with_seed(&self.checksum.to_le_bytes(), previous.checksum),
@@ -101,6 +112,10 @@ impl Entry {
     /// Whether the entry is a write that needs no download.
     pub fn is_inline_write(&self) -> bool {
         matches!(self.change, Change::Write(_)) && self.list_segment_ids().next().is_none()
+    }
+
+    pub fn resolves(&self, write_number: u64) -> bool {
+        matches!(self.change, Change::Resolve { number, .. } if number == write_number)
     }
 
     pub fn inserts_rows(&self) -> bool {
@@ -122,7 +137,10 @@ impl Entry {
     }
 
     pub fn get_staged_deletions(&self) -> &[(TableId, SetReference)] {
-        if let Change::BulkWrite { deletions, .. } = &self.change { deletions } else { &[] }
+        match &self.change {
+            Change::BulkWrite { deletions, .. } | Change::Prepare { deletions, .. } => deletions,
+            _ => &[],
+        }
     }
 
     pub fn list_set_references(&self) -> impl Iterator<Item = &SetReference> {
@@ -131,8 +149,10 @@ impl Entry {
 
     pub fn get_table_changes(&self) -> &[TableChange] {
         match &self.change {
-            Change::Configure { .. } | Change::Start { .. } => &[],
-            Change::Write(changes) | Change::BulkWrite { changes, .. } => changes,
+            Change::Configure { .. } | Change::Start { .. } | Change::Resolve { .. } => &[],
+            Change::Write(changes)
+            | Change::BulkWrite { changes, .. }
+            | Change::Prepare { changes, .. } => changes,
         }
     }
 }

@@ -28,7 +28,8 @@ pub(crate) fn estimate_image_bytes(fragment: &Fragment) -> usize {
             + count_bitmap_bytes(table)
             + table.missing.count_encoded_bytes()
     };
-    fragment.tables.values().map(estimate_table_bytes).sum()
+    let intent_bytes = fragment.intents.iter().map(|intent| intent.count_encoded_bytes());
+    fragment.tables.values().map(estimate_table_bytes).chain(intent_bytes).sum()
 }
 
 /// Returns the bytes in which an image records the live rows of the parts of `table`.
@@ -39,6 +40,7 @@ pub(crate) fn count_bitmap_bytes(table: &Table) -> usize {
     bitmaps.map(RoaringBitmap::serialized_size).sum()
 }
 
+/// Has neither the lineage nor the intents.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FragmentImage {
     position: Position,

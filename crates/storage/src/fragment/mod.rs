@@ -7,6 +7,7 @@
 pub(crate) mod compaction;
 pub(crate) mod entry;
 pub(crate) mod image;
+pub(crate) mod intents;
 pub(crate) mod keys;
 pub(crate) mod lineage;
 pub(crate) mod packed_ids;
@@ -20,7 +21,9 @@ use cutwise_segment::SegmentId;
 use cutwise_types::{NodeId, Position, Result, TableId};
 
 use entry::{Change, Entry, FindSegment};
+use intents::{Intent, TableIntent};
 use lineage::Lineage;
+use row_ids::RowIdSet;
 use table::Table;
 
 /// Cloning is cheap.
@@ -33,7 +36,9 @@ pub(crate) struct Fragment {
     pub lineage: Arc<Lineage>,
     /// The nodes that may confirm later entries. Empty before the first entry.
     pub candidates: Vec<NodeId>,
+    /// Has both the old and the new rows of `intents`.
     pub tables: BTreeMap<TableId, Arc<Table>>,
+    pub intents: Vec<Arc<Intent>>,
 }
 
 impl Fragment {
@@ -67,6 +72,30 @@ impl Fragment {
                         table.append_rows(incarnation, rows.resolve(find_segment)?);
                     }
                 }
+            }
+            Change::Prepare { number, deletions, changes } => {
+                let (incarnation, mut tables) = (next.position.incarnation, Vec::new());
+                for change in changes {
+                    let table = next.get_table_mut(change.table);
+                    let first_row_id = table.get_next_row_id(incarnation);
+                    for rows in &change.inserted {
+                        table.append_rows(incarnation, rows.resolve(find_segment)?);
+                    }
+                    let staged = deletions.iter().find(|(id, _)| *id == change.table);
+                    tables.push(TableIntent {
+                        table: change.table,
+                        inserted: RowIdSet::from_span(
+                            first_row_id..table.get_next_row_id(incarnation),
+                            None,
+                        ),
+                        deleted: change.deleted.clone(),
+                        staged_deletion: staged.map(|(_, set)| set.clone()),
+                    });
+                }
+                next.add_intent(*number, tables);
+            }
+            Change::Resolve { number, is_committed } => {
+                next.resolve_intents(|intent| (intent.number == *number).then_some(*is_committed))?
             }
         }
         Ok(next)

@@ -105,8 +105,12 @@ impl Table {
         self.parts[start..end].to_vec()
     }
 
+    pub fn get_next_row_id(&self, incarnation: u64) -> u64 {
+        self.next_row_id.max(incarnation << ROW_COUNTER_BITS)
+    }
+
     pub fn append_rows(&mut self, incarnation: u64, rows: ResolvedRows) {
-        let first_row_id = self.next_row_id.max(incarnation << ROW_COUNTER_BITS);
+        let first_row_id = self.get_next_row_id(incarnation);
         match rows {
             _ if self.is_dropped => {}
             ResolvedRows::Present(rows) => {

@@ -22,6 +22,17 @@ pub(crate) async fn pin_own_fragment(
     tables: &[TableId],
     lease: Option<Duration>,
 ) -> Result<Pin> {
+    let (fragment, fence) = read_own_fragment(context, copy, tables, lease).await?;
+    Pin::from_fragment(&fragment, tables, fence)
+}
+
+/// Returns the confirmed entries, once they include each change of `tables` that a query has read.
+pub(crate) async fn read_own_fragment(
+    context: &Arc<Context>,
+    copy: &Arc<LocalCopy>,
+    tables: &[TableId],
+    lease: Option<Duration>,
+) -> Result<(Fragment, Fence)> {
     let refuse = |cause: &str| {
         create_refusal(format!("node {} {cause}", context.format_names([context.node])))
     };
@@ -52,7 +63,7 @@ pub(crate) async fn pin_own_fragment(
         fence.add_holder(context.node, id);
         state.fragment.clone()
     };
-    Pin::from_fragment(&fragment, tables, fence)
+    Ok((fragment, fence))
 }
 
 /// Lists the unconfirmed changes of `tables` that a query may have read on a candidate.

@@ -105,6 +105,8 @@ pub(crate) async fn expire_id_sets(copy: Arc<LocalCopy>) {
 impl Transfer {
     fn list_sets(&self) -> impl Iterator<Item = (Option<TableId>, &SetReference)> {
         let deletions = self.entries.iter().flat_map(|entry| entry.list_set_references());
+        let intents = self.manifest.iter().flat_map(|manifest| &manifest.intents);
+        let deletions = intents.flat_map(|intent| intent.list_set_references()).chain(deletions);
         let bases = self.live_rows.iter().map(|rows| (Some(rows.table), &rows.base));
         bases.chain(deletions.map(|set| (None, set)))
     }
@@ -115,7 +117,8 @@ impl Transfer {
 
     /// Replaces the large sets of the manifest with references, and offers all sets that it names.
     pub async fn pack_sets(mut self, id_sets: &IdSets) -> Result<Self> {
-        let images = self.manifest.iter_mut().flat_map(|(image, _)| image.list_missing_rows());
+        let images =
+            self.manifest.iter_mut().flat_map(|manifest| manifest.image.list_missing_rows());
         for (table, row_ids) in Vec::from_iter(images.filter(|(_, row_ids)| row_ids.is_large())) {
             let previous = id_sets.cache.lock().bases.get(&table).cloned();
             let live = std::mem::take(row_ids);
@@ -139,7 +142,7 @@ impl Transfer {
         }
         run_compute(move || {
             for (table, added) in
-                self.manifest.iter_mut().flat_map(|(image, _)| image.list_missing_rows())
+                self.manifest.iter_mut().flat_map(|manifest| manifest.image.list_missing_rows())
             {
                 let Some(rows) = self.live_rows.iter().find(|rows| rows.table == table) else {
                     continue;

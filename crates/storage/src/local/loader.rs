@@ -19,6 +19,7 @@ use super::log_writer::{append_stamp, renew_late_stamp};
 use super::segment_files::{get_segment_name, is_segment_name};
 use super::snapshots::files::read_version_files;
 use super::state::{CopyState, Role};
+use crate::fragment::packed_ids::{PackedIds, SetReference};
 
 /// Fills the empty `state` from the files of `home`. Blocking.
 pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) -> Result<()> {
@@ -146,7 +147,10 @@ fn load_segments(
 
 fn replay_records(state: &mut CopyState, records: Vec<Record>) -> Result<()> {
     let is_home = matches!(state.role, Role::Home(_));
-    let (mut lineage, mut id_sets) = (Arc::default(), BTreeMap::new());
+    let (mut lineage, mut intents, mut id_sets) = (Arc::default(), Vec::new(), BTreeMap::new());
+    let attach_content = |set: &SetReference, id_sets: &BTreeMap<_, Arc<PackedIds>>| {
+        id_sets.get(&set.hash).inspect(|&content| set.attach_content(content.clone()));
+    };
     for record in records {
         match record {
             Record::Version(_) | Record::Stamp(_) => {}
@@ -156,12 +160,15 @@ fn replay_records(state: &mut CopyState, records: Vec<Record>) -> Result<()> {
             Record::Checkpoint(image) => {
                 state.fragment = image.restore_fragment(&|id| state.segments.find_segment(id))?;
                 state.fragment.lineage = Arc::clone(&lineage);
+                state.fragment.intents = std::mem::take(&mut intents);
+            }
+            Record::Intent(intent) => {
+                intent.list_set_references().for_each(|set| attach_content(set, &id_sets));
+                intents.push(intent);
             }
             Record::IdSet(set) => drop(id_sets.insert(set.compute_hash(), set)),
             Record::Entry(entry) => {
-                for set in entry.list_set_references() {
-                    id_sets.get(&set.hash).inspect(|&content| set.attach_content(content.clone()));
-                }
+                entry.list_set_references().for_each(|set| attach_content(set, &id_sets));
                 let is_confirmed = !is_home || entry.is_configuration();
                 let position = state.append_pending(entry);
                 if is_confirmed {

@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
 use crate::fragment::image::FragmentImage;
+use crate::fragment::intents::Intent;
 use crate::fragment::lineage::Lineage;
 use crate::fragment::packed_ids::PackedIds;
 
-pub(super) const FORMAT_VERSION: u32 = 4;
+pub(super) const FORMAT_VERSION: u32 = 5;
 /// The length, the checksum, the tag and a variable-length integer.
 const MAX_CONFIRMATION_BYTES: usize = 19;
 
@@ -31,11 +32,13 @@ pub(crate) enum Record {
     /// Precedes the checkpoint that it belongs to.
     Lineage(Arc<Lineage>),
     Condition(Condition),
-    /// Precedes the entry that names it.
+    /// Precedes the entry or the intent that names it.
     IdSet(Arc<PackedIds>),
     /// Ends each write to a log that is [original](super::log_writer::LogState::is_original).
     Stamp(FileStamp),
     Vicinity(Vicinity),
+    /// Precedes the checkpoint that it belongs to.
+    Intent(Arc<Intent>),
 }
 
 /// What the nodes around a home know of it. The last record counts.
@@ -116,6 +119,12 @@ pub(crate) fn encode_checkpoint(fragment: &Fragment) -> Vec<u8> {
     if fragment.position.incarnation > 0 {
         append_record(&mut output, &Record::Lineage(fragment.lineage.clone()));
     }
+    for intent in &fragment.intents {
+        for set in intent.list_set_references().flat_map(|set| set.get_content()) {
+            append_record(&mut output, &Record::IdSet(set.clone()));
+        }
+        append_record(&mut output, &Record::Intent(intent.clone()));
+    }
     append_record(&mut output, &Record::Checkpoint(FragmentImage::from_fragment(fragment)));
     output
 }
@@ -189,7 +198,7 @@ mod tests {
         let error = decode_records("fragment-3.log", &log).err().unwrap();
         assert_eq!(
             error.message,
-            "cannot read fragment-3.log: its format version is 9, expected 1 to 4"
+            "cannot read fragment-3.log: its format version is 9, expected 1 to 5"
         );
     }
 }

@@ -18,6 +18,7 @@ use super::versions::Versions;
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
 use crate::fragment::image::FragmentImage;
+use crate::fragment::intents::Intent;
 use crate::fragment::lineage::Lineage;
 use crate::fragment::table::Table;
 use crate::home::state::HomeState;
@@ -74,30 +75,42 @@ pub(crate) struct PendingEntry {
 pub(crate) struct Transfer {
     /// The live row ids without their values, if the sender no longer has the entries that follow
     /// the receiver's position, or never had that position.
-    pub(super) manifest: Option<(FragmentImage, Arc<Lineage>)>,
+    pub(super) manifest: Option<Box<Manifest>>,
     /// The large sets of `manifest`, while the transfer is packed.
     pub(super) live_rows: Vec<LiveRows>,
     pub(super) entries: Vec<Arc<Entry>>,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub image: FragmentImage,
+    lineage: Arc<Lineage>,
+    pub intents: Vec<Arc<Intent>>,
+}
+
 impl Transfer {
     /// Returns the manifest of `fragment`, which has no values.
     pub fn from_live_rows(fragment: &Fragment) -> Self {
-        let manifest = FragmentImage::from_fragment(&fragment.strip_rows());
-        let lineage = Arc::new(fragment.describe_lineage());
-        Self { manifest: Some((manifest, lineage)), live_rows: Vec::new(), entries: Vec::new() }
+        let manifest = Manifest {
+            image: FragmentImage::from_fragment(&fragment.strip_rows()),
+            lineage: Arc::new(fragment.describe_lineage()),
+            intents: fragment.intents.clone(),
+        };
+        Self { manifest: Some(Box::new(manifest)), live_rows: Vec::new(), entries: Vec::new() }
     }
 
     /// Returns the history that replaces the receiver's, if the transfer does not extend that.
     /// It has no row of a table that the sender has freed, because a recovery may have discarded the `DROP`.
     pub fn get_lineage(&self) -> Option<Lineage> {
-        let (image, lineage) = self.manifest.as_ref()?;
+        let Manifest { image, lineage, .. } = self.manifest.as_deref()?;
         Some(lineage.omit_tables(&image.list_dropped_tables()))
     }
 
     /// Returns the fragment of the manifest, with every row missing.
     pub fn into_manifest(self) -> Result<Fragment> {
-        decode_manifest(self.manifest.ok_or_else(|| Error::internal("a transfer has no manifest"))?)
+        decode_manifest(
+            *self.manifest.ok_or_else(|| Error::internal("a transfer has no manifest"))?,
+        )
     }
 
     /// Returns the size of the entries, if the transfer has nothing but one or more inline writes.
@@ -301,7 +314,7 @@ impl CopyState {
         let Transfer { manifest, entries, .. } = transfer;
         let has_manifest = manifest.is_some();
         let mut fragment = match manifest {
-            Some(manifest) => self.restore_manifest(manifest, &entries)?,
+            Some(manifest) => self.restore_manifest(*manifest, &entries)?,
             None if entries.is_empty() => return Ok(()),
             None => self.fragment.clone(),
         };
@@ -329,11 +342,7 @@ impl CopyState {
         Ok(())
     }
 
-    fn restore_manifest(
-        &self,
-        manifest: (FragmentImage, Arc<Lineage>),
-        entries: &[Arc<Entry>],
-    ) -> Result<Fragment> {
+    fn restore_manifest(&self, manifest: Manifest, entries: &[Arc<Entry>]) -> Result<Fragment> {
         let mut fragment = decode_manifest(manifest)?;
         let final_position = entries
             .iter()
@@ -380,8 +389,8 @@ impl CopyState {
     }
 }
 
-fn decode_manifest((image, lineage): (FragmentImage, Arc<Lineage>)) -> Result<Fragment> {
-    Ok(Fragment { lineage, ..image.restore_fragment(&|_| None)?.strip_rows() })
+fn decode_manifest(Manifest { image, lineage, intents }: Manifest) -> Result<Fragment> {
+    Ok(Fragment { lineage, intents, ..image.restore_fragment(&|_| None)?.strip_rows() })
 }
 
 fn count_history_bytes(entry: &Entry) -> usize {

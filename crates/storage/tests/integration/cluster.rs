@@ -145,6 +145,7 @@ impl Cluster {
                 tables: [(TABLE, None), (OTHER_TABLE, None)].into(),
                 schemas: BTreeMap::new(),
                 next_table_id: TableId(3),
+                write_outcomes: Default::default(),
             },
             has_quorum: true,
             configurations: BTreeMap::new(),

@@ -1,0 +1,56 @@
+# Writes to several homes
+
+## Problem
+
+An erasure, a correction or a rollup had to be a client's loop over the homes: 1.6 s on 24 nodes and 15 s on 120, not atomic, and with no
+record of a home that failed. `CREATE TABLE AS` of daily totals moved 19 MB to the connected node and took 31 s.
+
+A distributed write has three parts, and each had alternatives: where its rows are computed, where they wait for the decision, and what a
+query does while there is none.
+
+## Computing the rows
+
+| Option | Verdict |
+| --- | --- |
+| Send the statement to each home's remote session | Each home and each subquery reads another instant, so the statement can see half of another distributed write. A subquery runs 640 times. |
+| Evaluate the subqueries once, inline their rows, and run the rest on each home | The same flaw, and a join with a large table gathers and broadcasts it. |
+| Run one query, and send each home its rows from the coordinator | Right, but every row crosses the mesh twice. |
+| **Run one query without its final gather** | Chosen. One snapshot, the planner's joins, retries after faults and admission all come from the existing job. Each rank keeps its output, and the coordinator gets only a directory of the homes. |
+
+The last also finds the homes that are *needed*. A replica evaluates the plan for a home that is down, and if no row matches, the write
+proceeds without that home. On a grid where some node is always off, nothing else ever finishes an erasure.
+
+## Prepared rows
+
+| Option | Verdict |
+| --- | --- |
+| A prepared entry that holds the changes, applied by a later commit entry | Its rows are outside the tables, so checkpoints, manifests, the fetcher, segment removal and the scrubber each need a second kind of row. |
+| Rows in a hidden table, copied at the commit | They replicate twice, and a sealed fragment cannot copy. |
+| **Insert at once, and record which rows lose** | Chosen. The old and the new rows are both live, so every existing repair handles them. An *intent* holds the two sets of row ids, a reader hides one, and resolving it is a deletion. |
+
+## The decision
+
+A marker row in the coordinator's log, as for DDL with rows, needs no quorum. But every participant then depends on that one fragment, and
+on a seal of it. The catalog already has prepared transactions, voters that abort those of an unreachable coordinator, and a flood to every
+replica. It also commits `CREATE TABLE` in the same step.
+
+Forgetting outcomes is the delicate part of most protocols: a sealed replica, a retained version or a disk that returns after a year may still
+ask. So nothing is forgotten. Writes get consecutive numbers, and the catalog stores the *ranges* of the committed ones. A commit adds no
+byte, and an abort adds a few. The homes evaluate and stage before the write gets its number, so only conflicts and faults abort.
+
+## Reads before the decision
+
+| Option | Verdict |
+| --- | --- |
+| A pin waits for the decision | Deadlock: the query holds a fence on a home whose prepared entry waits for that fence. |
+| A pin reads the old rows, and the coordinator confirms with a quorum read that nothing was decided | No wait, but a position no longer names the rows. Rank recovery, restore points and every local read would need the list of excluded writes. A row id could also become visible after a greater one, which patched outputs assume away. |
+| **A fenced pin refuses; any other waits** | Chosen. The refusal ends the attempt and its fences, and the existing probe of that home waits. |
+
+## Safety
+
+1. An outcome never changes, and a pin succeeds only if it knows the outcome of each intent on its tables. So a position names the same rows on every copy, for ever.
+2. A write commits only after all its prepared entries are acknowledged, and an entry is not acknowledged while a fence leaves it out.
+3. If one pin of a query includes a write, that write was committed before the query had all its pins. By 2, each other pin has the prepared entry, and by 1 it includes the write or fails.
+4. The client is acknowledged after the commit, so by 2 every later pin has the prepared entry.
+
+No step depends on the resolving entry, on a clock, or on the coordinator after its proposal.
