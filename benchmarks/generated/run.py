@@ -123,7 +123,7 @@ def parse_arguments() -> argparse.Namespace:
         "--only",
         nargs="+",
         metavar="ID",
-        help="run only these queries, or full-size shapes or classes",
+        help="run only these queries, or full-size shapes, classes or back_office steps",
     )
     add(
         "--max-reference",

@@ -20,6 +20,7 @@ from measure import Measurement, fetch_trace, measure_alone
 from reference import Record
 from writes import get_default_write_rate
 
+from full_size import back_office
 from full_size.availability import Availability, build_initial_state
 from full_size.clients import (
     UNKNOWN_OUTCOMES,
@@ -78,7 +79,7 @@ SCENARIOS = {
     "restoration": Scenario(300, has_peak_writes=True, selections_per_minute=60),
 }
 SCENARIOS |= {name: Scenario(30) for name in FAULT_PLANS if name not in SCENARIOS}
-SCENARIO_NAMES = tuple(SCENARIOS)
+SCENARIO_NAMES = (*SCENARIOS, back_office.SCENARIO_NAME)
 
 
 def describe_statement(
@@ -131,7 +132,7 @@ class ScenarioRunner:
                 )
             )
         ]
-        if not self.queries:
+        if not self.queries and arguments.scenario != [back_office.SCENARIO_NAME]:
             raise SystemExit(
                 f"--only {' '.join(arguments.only)} names no query, shape or class"
             )
@@ -332,10 +333,28 @@ class ScenarioRunner:
                 injector.terminate()
                 injector.join()
 
+    def run_back_office(self, output_path: Path) -> bool:
+        """Returns whether the steps and the concurrent writes were without a miss."""
+        with run_clients(
+            Client(self.cluster, output_path, time.monotonic(), lambda _: {}),
+            self.list_write_schedules(SCENARIOS["calm"], []),
+            is_finite=False,
+        ):
+            back_office.run_steps(
+                self.cluster, self.grid, output_path, self.arguments.only
+            )
+        measurements = read_measurements(output_path)
+        writes = [item for item in measurements if "row_count" in item.query]
+        print(format_summary(writes), flush=True)
+        return not list_misses(measurements)
+
     def run_scenario(self, name: str) -> bool:
         """Returns whether there was no miss."""
-        scenario, output_path = SCENARIOS[name], self.choose_output_path(name)
+        output_path = self.choose_output_path(name)
         print(f"\n# {name}: writing {output_path}", flush=True)
+        if name == back_office.SCENARIO_NAME:
+            return self.run_back_office(output_path)
+        scenario = SCENARIOS[name]
         state = build_initial_state(self.grid.neighbours, self.cluster.nodes.values())
         faults = FaultSchedule([], self.arguments.duration)
         if name in FAULT_PLANS:
