@@ -15,6 +15,7 @@ from availability import AvailabilityChecker, format_summary
 from blackout import BlackoutChecker, extend_outages
 from catalog_safety import CatalogChecker, check_default_privileges
 from diagnostics import check_diagnostics
+from distributed_safety import DistributedChecker
 from faults import BLACKOUT_SCENARIOS, SCENARIOS, read_faults, read_graph
 from handover import check_handovers
 from history import SUCCESS, read_history
@@ -88,6 +89,10 @@ def main() -> None:
         analytics = AnalyticsChecker(history)
         violations += [*analytics.check_copies(), *analytics.check_coverage()]
         print(*analytics.format_summaries(), sep="\n")
+    elif arguments.scenario == "distributed":
+        distributed = DistributedChecker(history)
+        violations += distributed.check_history()
+        print(*distributed.format_summaries(), sep="\n")
     # The faults of `analytics` affect several copies of a fragment at once.
     if not arguments.safety_only and arguments.scenario != "analytics":
         violations += timing_violations

@@ -7,7 +7,14 @@ from pathlib import Path
 Graph = dict[str, set[str]]
 
 BLACKOUT_SCENARIOS = ["blackout", "restoration"]
-SCENARIOS = ["churn", "lifecycle", *BLACKOUT_SCENARIOS, "partition", "analytics"]
+SCENARIOS = [
+    "churn",
+    "lifecycle",
+    *BLACKOUT_SCENARIOS,
+    "partition",
+    "analytics",
+    "distributed",
+]
 
 PROCESS_KINDS = ["kill", "pause", "empty_disk", "older_disk"]
 MACHINE_KINDS = ["full_disk", "clock_skew"]

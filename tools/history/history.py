@@ -81,6 +81,19 @@ class Write(Operation):
 
 
 @dataclass(kw_only=True)
+class DistributedWrite(Operation):
+    """A transaction through `node` that adds `write_id` to `tables` on `homes`, or deletes it."""
+
+    kind: str
+    write_id: int
+    homes: list[str]
+    tables: list[str]
+
+    def __str__(self) -> str:
+        return f"{self.kind} {self.write_id} on {self.homes} {self.format_interval()}"
+
+
+@dataclass(kw_only=True)
 class Query(Operation):
     kind: str
     tables: list[str]
@@ -151,6 +164,7 @@ class History:
     catalog_changes: list[CatalogChange] = field(default_factory=list)
     catalog_reads: list[CatalogRead] = field(default_factory=list)
     probes: list[Probe] = field(default_factory=list)
+    distributed_writes: list[DistributedWrite] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -170,6 +184,8 @@ def read_history(path: Path, nodes: list[str]) -> History:
             if "changes" in record:
                 record["changes"] = [Change(**change) for change in record["changes"]]
                 history.writes.append(Write(**record))
+            elif "write_id" in record:
+                history.distributed_writes.append(DistributedWrite(**record))
             elif "version" in record:
                 history.catalog_changes.append(CatalogChange(**record))
             elif "object_name" in record:

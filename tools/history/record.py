@@ -7,15 +7,19 @@ from pathlib import Path
 
 from analytics_recorder import AnalyticsRecorder
 from blackout_recorder import BlackoutRecorder
+from distributed_recorder import DistributedRecorder
 from endpoints import Endpoints
 from faults import BLACKOUT_SCENARIOS, SCENARIOS, read_faults, read_graph
 from lifecycle_recorder import LifecycleRecorder
 from partition_recorder import PartitionRecorder
 from recorder import Recorder
 
-SQL_RECORDERS: dict[str, type[PartitionRecorder | AnalyticsRecorder]] = {
+SQL_RECORDERS: dict[
+    str, type[PartitionRecorder | AnalyticsRecorder | DistributedRecorder]
+] = {
     "partition": PartitionRecorder,
     "analytics": AnalyticsRecorder,
+    "distributed": DistributedRecorder,
 }
 
 

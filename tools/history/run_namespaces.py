@@ -29,6 +29,7 @@ from faults import (
 TOOLS = Path(__file__).parent
 DURATIONS = {
     "churn": 340,
+    "distributed": 340,
     "lifecycle": 280,
     "blackout": 126,
     "restoration": 126,

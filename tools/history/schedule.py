@@ -94,6 +94,9 @@ class Schedule:
         for second, kind in zip(range(3, duration - 5, 11), cycle(PROCESS_KINDS)):
             self.add_fault(kind, second, self.random.choice([1, 3, 5]))
 
+    def add_frequent_process_faults(self, duration: int) -> None:
+        self.add_random_faults(PROCESS_KINDS, 3, duration - 12)
+
     def add_machine_churn_faults(self, duration: int) -> None:
         self.add_fault("silent_crash", 15, 10)
         self.add_fault("silent_crash", 35, 10)
@@ -255,7 +258,7 @@ def main() -> None:
     parser.add_argument(
         "--overlapping-faults",
         action="store_true",
-        help="for churn and analytics: only kills, pauses and partitions, also of neighbours at once",
+        help="for churn, analytics and distributed: only kills, pauses and partitions, also of neighbours at once",
     )
     parser.add_argument("--scenario", choices=SCENARIOS, default="churn")
     arguments = parser.parse_args()
@@ -275,11 +278,15 @@ def main() -> None:
         ),
         ("analytics", False): partial(schedule.add_directed_faults, "kill"),
         ("analytics", True): partial(schedule.add_directed_faults, "power_loss"),
+        ("distributed", False): schedule.add_frequent_process_faults,
+        ("distributed", True): schedule.add_machine_churn_faults,
         ("partition", True): schedule.add_long_partitions,
     }
     if arguments.overlapping_faults:
-        if arguments.scenario not in ("churn", "analytics"):
-            parser.error("--overlapping-faults requires --scenario churn or analytics")
+        if arguments.scenario not in ("churn", "analytics", "distributed"):
+            parser.error(
+                "--overlapping-faults requires --scenario churn, analytics or distributed"
+            )
         generators[arguments.scenario, arguments.dedicated_machines] = (
             schedule.add_overlapping_faults
         )
