@@ -8,6 +8,7 @@ mod ablation;
 mod availability;
 mod cuts;
 mod dataset;
+mod distributed_writes;
 mod holder_index;
 mod outages;
 mod peak;
@@ -28,7 +29,7 @@ use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst] ... | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | distributed SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst] ... | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -56,6 +57,9 @@ async fn main() -> Result<()> {
         }
         ["writes", seed, node_count] => {
             write_latency::measure_write_latency(seed.parse()?, node_count.parse()?).await
+        }
+        ["distributed", seed, node_count] => {
+            distributed_writes::measure_distributed_writes(seed.parse()?, node_count.parse()?).await
         }
         ["load", seed, node_count, bandwidth, ref rates @ ..] => {
             query_load::measure_query_load(

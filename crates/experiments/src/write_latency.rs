@@ -101,7 +101,16 @@ async fn start_cluster(kind: TopologyKind, node_count: usize, seed: u64) -> Resu
     Ok(cluster)
 }
 
-async fn time_statement(
+pub fn count_link_bytes(cluster: &TestCluster) -> u64 {
+    let nodes = cluster.genesis.topology.list_nodes();
+    let running_nodes = nodes.iter().filter_map(|node| cluster.get_node(node));
+    running_nodes
+        .flat_map(|node| node.mesh.list_link_statistics())
+        .map(|link| link.sent_bytes)
+        .sum()
+}
+
+pub async fn time_statement(
     cluster: &TestCluster,
     node: NodeId,
     text: &str,
@@ -120,15 +129,8 @@ async fn measure_steady_state(
 ) -> Result<()> {
     let cluster = &start_cluster(TopologyKind::Mesh, node_count, seed).await?;
     let (nodes, start_time) = (cluster.genesis.topology.list_nodes(), Instant::now());
-    let count_bytes = || -> u64 {
-        let running_nodes = nodes.iter().filter_map(|node| cluster.get_node(node));
-        running_nodes
-            .flat_map(|node| node.mesh.list_link_statistics())
-            .map(|link| link.sent_bytes)
-            .sum()
-    };
     let (mut random, mut writes, start_bytes) =
-        (ChaCha8Rng::seed_from_u64(seed), Vec::new(), count_bytes());
+        (ChaCha8Rng::seed_from_u64(seed), Vec::new(), count_link_bytes(cluster));
     for node in nodes.iter() {
         let first_time = start_time + SECOND.mul_f64(random.random());
         for index in 0..SECOND_COUNT {
@@ -145,7 +147,7 @@ async fn measure_steady_state(
         )
     });
     let (mut latencies, _) = tokio::try_join!(biased; try_join_all(writes), try_join_all(queries))?;
-    let (count, byte_count) = (latencies.len(), count_bytes() - start_bytes);
+    let (count, byte_count) = (latencies.len(), count_link_bytes(cluster) - start_bytes);
     let rows = cluster.run_sql(NodeId(0), COUNT).await?.format_rows();
     ensure!(rows == [(30 * count).to_string()], "{count} writes left {rows:?} rows");
     latencies.sort();
