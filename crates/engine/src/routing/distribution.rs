@@ -15,6 +15,7 @@ use futures::future::try_join;
 
 use super::forwarding::decode_rows;
 use super::home_change::{ChangeKind, ChangeOutput, HomeChange, RowBlocks, hash_definition};
+use super::home_selection::create_mixed_replication_error;
 use super::protocol::Operation;
 use crate::query::RowPlacement;
 use crate::{Session, StatementResult};
@@ -66,6 +67,9 @@ impl Session {
         kind: ChangeKind,
     ) -> Result<StatementResult> {
         let tables = Vec::from_iter(modifications.iter().map(|each| each.table.clone()));
+        if tables.iter().any(|table| table.is_replicated()) {
+            return Err(create_mixed_replication_error());
+        }
         if self.transaction.retry_locks.is_some() {
             self.claim_priority(tables.iter().map(|table| table.id).collect()).await?;
         }

@@ -66,8 +66,12 @@ impl Session {
         }
         let topology = self.node.catalog.get_snapshot().topology.clone();
         let (writes, is_remote) = (&self.transaction.writes, home != self.node.get_id());
-        if writes.catalog.is_some()
-            && (is_remote || !writes.routed_tables.is_empty())
+        let has_other_homes = is_remote || !writes.routed_tables.is_empty();
+        if has_other_homes && (table.is_replicated() || self.changes_replicated_tables()) {
+            return Err(create_mixed_replication_error());
+        }
+        if has_other_homes
+            && writes.catalog.is_some()
             && (table.id < FIRST_PROVISIONAL_TABLE_ID || !self.list_written_tables().is_empty())
         {
             return Err(create_mixed_ddl_error());
@@ -80,6 +84,12 @@ impl Session {
         }
         Ok(is_remote)
     }
+}
+
+pub fn create_mixed_replication_error() -> Error {
+    let message = "a transaction that changes a replicated table may write only to the connected \
+                   node's fragments; use separate transactions";
+    Error::new(SqlState::UNSUPPORTED, message)
 }
 
 pub fn create_mixed_ddl_error() -> Error {

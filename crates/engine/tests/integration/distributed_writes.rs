@@ -82,6 +82,24 @@ async fn inserted_rows_go_to_the_homes_that_they_name() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replicated_table_is_a_source_but_no_further_target() {
+    check_on_new_cluster(&format!(
+        "0: {FILL} => INSERT 0 12
+         0: CREATE TABLE rates WITH (distribution = 'replicated') AS SELECT 2 AS id, 7 AS rate => SELECT 1
+         1: UPDATE counters SET total = rate FROM rates WHERE rates.id = counters.id => UPDATE 4
+         2: INSERT INTO counters (cutwise_node, id) SELECT node, rate FROM rates, cutwise.nodes => INSERT 0 4
+         3: UPDATE rates SET rate = (SELECT sum(total) FROM counters) RETURNING rate => [28]
+         0: UPDATE rates SET rate = 0; {INCREMENT} => 0A000 replicated
+         0: {INCREMENT}; UPDATE rates SET rate = 0 => 0A000 replicated
+         0: TRUNCATE rates, counters => 0A000 replicated
+         0: CREATE TABLE wrong WITH (distribution = 'replicated') AS SELECT cutwise_node, id FROM counters => 0A000 replicated
+         0: {TOTALS} => [16|0|7]
+         0: TABLE rates => [2|28]"
+    ))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn transaction_writes_to_several_homes_and_honours_savepoints() {
     check_on_new_cluster(&format!(
         "0: {FILL} => INSERT 0 12

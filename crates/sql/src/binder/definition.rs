@@ -136,10 +136,16 @@ impl Binder<'_> {
                 .pinned_nodes
                 .iter()
                 .all(|homes| homes.contains(self.context.get_current_node()));
-        reject_features(&[(
-            source.is_some() && !is_home && !has_home_column,
-            "CREATE TABLE AS without a fragment on the connected node",
-        )])?;
+        reject_features(&[
+            (
+                source.is_some() && !is_home && !has_home_column,
+                "CREATE TABLE AS without a fragment on the connected node",
+            ),
+            (
+                has_home_column && schema.is_replicated(),
+                "the column cutwise_node in a replicated table",
+            ),
+        ])?;
         Ok(match is_temporary || source.is_some() {
             true => Statement::CreateFilledTable {
                 schema,
