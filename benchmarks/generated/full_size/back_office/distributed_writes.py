@@ -15,7 +15,7 @@ READINGS_PER_METER = 100
 ERASURE_HOME_COUNTS = (3, 20)
 COMPARED_HOME_COUNT = 8
 RECENT_READINGS = (
-    f"readings WHERE read_at >= '{HISTORY_END - timedelta(weeks=1)}' "
+    f"readings WHERE read_at >= '{HISTORY_END - timedelta(weeks=4)}' "
     f"AND read_at < '{HISTORY_END}'"
 )
 ROLLUP_COLUMNS = (
