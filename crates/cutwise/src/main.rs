@@ -1,5 +1,8 @@
 //! The command line.
 
+// The futures of a session nest more deeply than the default limit allows.
+#![recursion_limit = "256"]
+
 mod addresses;
 mod bench_connector;
 mod client;

@@ -47,9 +47,9 @@ impl Session {
             && !self.is_local_plan(&source)
             && table.id < FIRST_TEMPORARY_TABLE_ID
         {
-            let rows = self.place_source(source).await?;
+            let rows = Box::pin(self.place_source(source)).await?;
             let kind = ChangeKind::Insert(on_conflict);
-            return self.distribute_rows(&[table], kind, rows, returning).await;
+            return Box::pin(self.distribute_rows(&[table], kind, rows, returning)).await;
         }
         let mut rows = self.evaluate_source(source).await?;
         let home = match self.choose_row_homes(&table, target, &mut rows).await? {
@@ -59,8 +59,9 @@ impl Session {
                 if is_repeated_upsert {
                     self.claim_priority([table.id].into()).await?;
                 }
-                let (kind, rows) = (ChangeKind::Insert(on_conflict), self.place_rows(rows).await?);
-                return self.distribute_rows(&[table], kind, rows, returning).await;
+                let (kind, rows) =
+                    (ChangeKind::Insert(on_conflict), Box::pin(self.place_rows(rows)).await?);
+                return Box::pin(self.distribute_rows(&[table], kind, rows, returning)).await;
             }
         };
         rows = self.remove_repeated_rows(&earlier_rows, rows, on_conflict.is_some()).await?;
@@ -216,9 +217,9 @@ impl Session {
                 ModifiedHomes::None => None,
                 ModifiedHomes::One(home) => Some(home),
                 ModifiedHomes::Several => {
-                    let (tables, rows) = ([copy.table.clone()], self.place_rows(rows).await?);
-                    return self
-                        .distribute_rows(&tables, ChangeKind::Copy, rows, None)
+                    let (tables, rows) =
+                        ([copy.table.clone()], Box::pin(self.place_rows(rows)).await?);
+                    return Box::pin(self.distribute_rows(&tables, ChangeKind::Copy, rows, None))
                         .await
                         .map(drop);
                 }

@@ -58,7 +58,7 @@ impl Session {
         let mut placed_rows = None;
         let batches = match source {
             Some(plan) if has_home_column => {
-                placed_rows = Some(self.place_source(plan).await?);
+                placed_rows = Some(Box::pin(self.place_source(plan)).await?);
                 None
             }
             Some(plan) => Some(match self.stream_source(&plan).await? {
@@ -78,7 +78,8 @@ impl Session {
         match (creation, batches) {
             (Ok(table), _) if let Some(rows) = placed_rows => {
                 let result =
-                    self.distribute_rows(&[table], ChangeKind::Insert(None), rows, None).await?;
+                    Box::pin(self.distribute_rows(&[table], ChangeKind::Insert(None), rows, None))
+                        .await?;
                 Ok(StatementResult::from_tag(result.tag.replace("INSERT 0", "SELECT")))
             }
             (Ok(table), Some(batches)) => {

@@ -41,7 +41,8 @@ async fn start_cluster(seed: u64, node_count: usize) -> Result<TestCluster> {
     let load_readings = async |(index, node)| {
         let text = format!(
             "INSERT INTO readings
-             SELECT meter * {node_count} + {index}, hour / 2, (random() * 1000000)::bigint
+             SELECT meter * {node_count} + {index}, hour / 2,
+               (meter * 7919 + hour + {index}) * 104729::bigint * hour % 1000003
              FROM generate_series(0, {METERS_PER_HOME} - 1) meter,
                generate_series(0, 2 * {DAY_COUNT} - 1) hour"
         );
