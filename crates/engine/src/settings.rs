@@ -34,7 +34,7 @@ pub const IDLE_SESSION_TIMEOUT: &str = "idle_session_timeout";
 pub const APPLICATION_NAME: &str = "application_name";
 pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 pub const READ_ONLY: &str = "transaction_read_only";
-const ISOLATION_LEVEL: &str = "transaction_isolation";
+pub const ISOLATION_LEVEL: &str = "transaction_isolation";
 const TIME_ZONE: &str = "TimeZone";
 pub const CLIENT_MIN_MESSAGES: &str = "client_min_messages";
 

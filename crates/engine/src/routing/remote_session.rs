@@ -15,7 +15,7 @@ use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::login::Login;
 use crate::readable_nodes::NodeSelection;
 use crate::session::run_until_interrupted;
-use crate::settings::{IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, Settings};
+use crate::settings::{IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, ISOLATION_LEVEL, Settings};
 use crate::transaction::Transaction;
 use crate::{Command, Session, TransactionStatus};
 
@@ -174,8 +174,10 @@ impl Session {
         let role_name = self.get_user();
         self.login = Some(Login::new(&role_name, self.node.get_verifier(&role_name)));
         self.committed_settings = Settings::default();
-        let mut settings = (step.settings.iter())
-            .filter(|(name, _)| name != IDLE_SESSION_TIMEOUT && name != IDLE_TRANSACTION_TIMEOUT);
+        // Only the client's session times out, and reads a transaction's snapshot.
+        let own_names = [IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, ISOLATION_LEVEL];
+        let mut settings =
+            step.settings.iter().filter(|(name, _)| !own_names.contains(&name.as_str()));
         settings.try_for_each(|(name, value)| self.committed_settings.set_value(name, value))
     }
 
