@@ -183,7 +183,8 @@ fn fragment_larger_than_the_memory_limit_is_exported() {
     .unwrap();
     node.kill_process();
     let _process = node.restart_process(&["--memory-limit-mib=32"]);
-    assert_failure(node.run_sql("SELECT * FROM ids"), "53200");
+    let ids = node.run_sql("SELECT * FROM ids ORDER BY id DESC").unwrap();
+    assert!(ids.split(' ').map(|id| id.parse::<u32>().unwrap()).eq((1..=4_000_000).rev()));
 
     workspace.run_cutwise(&["backup", "--dsn", &node.dsn, "--table=ids", "b.backup"]).unwrap();
     let output =
