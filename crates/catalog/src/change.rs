@@ -139,6 +139,11 @@ pub enum CatalogChange {
     },
     Replicated(crate::ReplicatedChange),
     RestorePoints(crate::RestorePointChange),
+    /// The view keeps its privileges. Fails if another view depends on it.
+    RenameView {
+        name: String,
+        new_name: String,
+    },
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -199,6 +204,7 @@ impl CatalogSnapshot {
                 self.get_table_mut(table_name).map(|table| table.retention = retention.clone())
             }
             ReplaceTable { old, new } => self.replace_table(old, new),
+            RenameView { name, new_name } => self.rename_view(name, new_name),
             CreateView { view, or_replace } => self.create_view(view, *or_replace),
             DropView { name, if_exists, cascade } => match self.views.remove(name) {
                 Some(_) => self.drop_dependent_objects(name, *cascade),
@@ -355,6 +361,19 @@ impl CatalogSnapshot {
         }
         self.views.insert(name.clone(), view.clone());
         Ok(())
+    }
+
+    fn rename_view(&mut self, name: &str, new_name: &str) -> Result<()> {
+        let message = describe_duplicate("relation", new_name);
+        require(!self.has_relation(new_name), SqlState::DUPLICATE_TABLE, message)?;
+        let view = self.views.remove(name);
+        let view = view
+            .ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, describe_missing("view", name)))?;
+        if let Some(grants) = self.access.grants.remove(name) {
+            self.access.grants.insert(new_name.to_owned(), grants);
+        }
+        self.views.insert(new_name.to_owned(), View { name: new_name.to_owned(), ..view });
+        self.drop_dependent_objects(name, false)
     }
 
     /// Returns the views that read the relation `name`, directly or through other views.

@@ -144,7 +144,7 @@ impl Session {
         }
     }
 
-    fn create_context(&mut self) -> SessionContext {
+    pub(crate) fn create_context(&mut self) -> SessionContext {
         SessionContext {
             node: Some(self.node.clone()),
             catalog: self.get_catalog(),

@@ -74,7 +74,7 @@ impl Session {
         let confirmation = build_retention_confirmation(&change).filter(|_| !keeps_period);
         let changes = match change {
             CatalogChange::Batch(changes) => changes,
-            change => vec![change],
+            change => Box::pin(self.expand_rename(&catalog, change)).await?,
         };
         let is_first_ddl = self.transaction.writes.ddl.changes.is_empty();
         for change in changes.into_iter().chain(confirmation) {
@@ -180,6 +180,7 @@ impl Session {
             AddColumn { .. } | Access(_) if self.is_whole_transaction => Vec::new(),
             CreateTable { schema, .. } => vec![&schema.name],
             CreateView { view, .. } => vec![&view.name],
+            RenameView { name, new_name } => vec![&*name, &*new_name],
             DropTable { name, .. } | DropView { name, .. } | AddColumn { table_name: name, .. } => {
                 vec![&*name]
             }
@@ -240,6 +241,9 @@ pub fn build_catalog_change(
         Statement::CreateView { name, sql, environment, dependencies, or_replace } => {
             let view = View { name, environment: Some(environment), query_sql: sql, dependencies };
             (CatalogChange::CreateView { view, or_replace }, "CREATE VIEW")
+        }
+        Statement::RenameView { name, new_name } => {
+            (CatalogChange::RenameView { name, new_name }, "ALTER VIEW")
         }
         Statement::DropView { names, if_exists, is_cascade: cascade } => (
             build_batch(names, |name| CatalogChange::DropView { name, if_exists, cascade }),

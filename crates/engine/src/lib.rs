@@ -38,6 +38,7 @@ mod prepared;
 mod query;
 mod readable_nodes;
 mod redefinitions;
+mod renames;
 mod repeated_inserts;
 mod replica_controller;
 mod replicated;

@@ -520,6 +520,7 @@ impl Session {
                 self.notices.push("schema \"public\" already exists, skipping".into());
                 StatementResult::from_tag("CREATE SCHEMA")
             }
+            Statement::NoEffect { tag, .. } => StatementResult::from_tag(tag),
             Statement::Unlisten => StatementResult::from_tag("UNLISTEN"),
             Statement::DiscardAll => self.discard_state()?,
             write => {

@@ -65,6 +65,8 @@ pub enum Function {
     RangeBucket,
     /// Returns [`hash_exact_row`](cutwise_types::hash_exact_row) of its arguments, as a `BIGINT`.
     RowHash,
+    /// Raises SQLSTATE 0A000 with its text argument, so that a feature is refused only for some row.
+    RaiseUnsupported,
 }
 
 /// A function of `TIMESTAMPTZ` in a session time zone, whose name is an additional last argument.

@@ -20,7 +20,7 @@ mod substitution;
 pub use access::{AccessStatement, GrantSubject, Privilege, RoleChange, RoleOptions};
 pub use binder::{
     HOME_COLUMN_NAME, STORED_ROWS_FUNCTION, bind, build_lookup, create_home_column, describe,
-    get_json_type,
+    get_json_type, rename_read_relation,
 };
 pub use context::{
     BindContext, CatalogObject, CatalogRelation, Description, ObjectKind, Parameter,

@@ -87,6 +87,10 @@ pub enum Statement {
         dependencies: Vec<String>,
         or_replace: bool,
     },
+    RenameView {
+        name: String,
+        new_name: String,
+    },
     DropView {
         names: Vec<String>,
         if_exists: bool,
@@ -150,6 +154,11 @@ pub enum Statement {
     DiscardAll,
     /// Has no effect, because there is no `LISTEN`.
     Unlisten,
+    /// A command in the scripts of `pg_dump`. It only checks that the relations exist.
+    NoEffect {
+        tag: &'static str,
+        relation_names: Vec<String>,
+    },
     /// Has no effect, because it has `IF NOT EXISTS`.
     CreatePublicSchema,
     /// Refreshes the statistics of every table, whichever tables the statement lists.
@@ -367,6 +376,7 @@ impl Statement {
                 | Reset(_)
                 | Show(_)
                 | Fetch { .. }
+                | NoEffect { .. }
                 | Unlisten
         )
     }

@@ -33,7 +33,10 @@ pub fn build_internal_call(
         }
         ("pg_get_viewdef", [oid, _]) => build_oid_lookup(
             oid,
-            catalog.views.values().map(|view| (compute_oid(&view.name), view.query_sql.clone())),
+            catalog
+                .views
+                .values()
+                .map(|view| (compute_oid(&view.name), format!("{};", view.query_sql))),
         ),
         ("pg_get_constraintdef", [oid, _]) => build_oid_lookup(
             oid,
@@ -55,7 +58,31 @@ pub fn build_internal_call(
             }
             Ok(value.clone())
         }
-        ("set_config", _) => Err(Error::unsupported("a column reference in set_config")),
+        ("set_config", [name, value, _]) => {
+            let parts = vec![
+                Expr::text("setting "),
+                name.clone(),
+                Expr::text(" to "),
+                value.clone(),
+                Expr::text(" with set_config"),
+            ];
+            Ok(Expr::call(
+                Function::RaiseUnsupported,
+                vec![build_call("concat", parts)?],
+                DataType::Text,
+            ))
+        }
+        ("_list_view_dependencies", []) => {
+            Ok(build_pair_array(catalog.views.values().flat_map(|view| {
+                view.dependencies.iter().map(|name| (compute_oid(&view.name), compute_oid(name)))
+            })))
+        }
+        ("_list_dropped_columns", []) => {
+            Ok(build_pair_array(catalog.tables.values().flat_map(|table| {
+                let columns = (1..).zip(&table.columns).filter(|(_, column)| column.is_dropped());
+                columns.map(|(position, _)| (compute_oid(&table.name), position))
+            })))
+        }
         ("to_json", [value]) => build_json_value(value),
         ("json_build_object", _) => build_json_object(arguments),
         _ => Err(Error::internal(format!("the internal function {name} is not implemented"))),
@@ -64,6 +91,12 @@ pub fn build_internal_call(
 
 fn build_call(name: &str, arguments: Vec<Expr>) -> Result<Expr> {
     Resolver::default().resolve_call(name, arguments)
+}
+
+/// Returns an array with the high and the low 32 bits of each pair in one `BIGINT`.
+fn build_pair_array(pairs: impl Iterator<Item = (i64, i64)>) -> Expr {
+    let values = pairs.map(|(high, low)| Value::Integer(high << 32 | low));
+    Expr::literal(Value::Array(values.collect()), DataType::BigInt.to_array())
 }
 
 fn build_oid_lookup(oid: &Expr, entries: impl Iterator<Item = (i64, String)>) -> Result<Expr> {

@@ -54,6 +54,18 @@ RETURN relation::bigint NOT BETWEEN 12001 AND 12999;
 CREATE FUNCTION pg_type_is_visible(data_type oid)
 RETURN data_type = data_type;
 
+-- The views in compatibility_views.sql use these. An element of a list has two numbers of 32 bits.
+
+CREATE FUNCTION _list_view_dependencies()
+LANGUAGE internal;
+
+CREATE FUNCTION _list_dropped_columns()
+LANGUAGE internal;
+
+-- The owner is no role that can log in, so no list of privileges names it.
+CREATE FUNCTION acldefault(kind text, owner oid)
+RETURN '{}'::text[];
+
 -- Definitions.
 
 CREATE FUNCTION format_type(data_type oid, modifier bigint)

@@ -61,6 +61,7 @@ const SYSTEM_TABLES: &[(&str, RowLister)] = &[
     ("settings", |_, context| activity::list_settings(context)),
     ("types", |_, _| schema::list_types()),
     ("system_columns", schema::list_system_columns),
+    ("temporary_columns", |_, context| schema::list_temporary_columns(context)),
 ];
 
 pub fn read_system_table(

@@ -12,7 +12,22 @@ use crate::DATABASE_NAME;
 const FIRST_USER_OID: u64 = 16_384;
 /// Objects belong to the database, which stands in for a role with this OID.
 const OWNER_OID: i64 = 10;
+/// PostgreSQL's owner of the schema `public`.
+const DATABASE_OWNER_OID: i64 = 6171;
 const SCHEMAS: [(i64, &str); 3] = [(11, "pg_catalog"), (2200, "public"), (12_000, "cutwise")];
+/// `pg_dump` relies on PostgreSQL's OIDs of these relations.
+const CATALOG_OIDS: [(&str, i64); 10] = [
+    ("pg_am", 2601),
+    ("pg_attrdef", 2604),
+    ("pg_attribute", 1249),
+    ("pg_class", 1259),
+    ("pg_constraint", 2606),
+    ("pg_extension", 3079),
+    ("pg_index", 2610),
+    ("pg_namespace", 2615),
+    ("pg_rewrite", 2618),
+    ("pg_type", 1247),
+];
 /// `pg_table_is_visible` has this range too.
 pub const FIRST_SYSTEM_TABLE_OID: i64 = 12_001;
 
@@ -35,7 +50,12 @@ fn list_relations(catalog: &CatalogSnapshot) -> impl Iterator<Item = CatalogObje
     let names = catalog.tables.keys().chain(catalog.views.keys());
     let keys = describe_constraints(catalog).filter(|key| key.referenced_table.is_none());
     let system_views = COMPATIBILITY_VIEWS.keys().map(|&(schema, name)| {
-        create_object(compute_oid(&format!("{schema}.{name}")), Some(schema), name)
+        let oid = CATALOG_OIDS.iter().find(|entry| entry.0 == name).map(|entry| entry.1);
+        create_object(
+            oid.unwrap_or_else(|| compute_oid(&format!("{schema}.{name}"))),
+            Some(schema),
+            name,
+        )
     });
     let system_tables = (FIRST_SYSTEM_TABLE_OID..).zip(SYSTEM_TABLES);
     names
@@ -65,7 +85,10 @@ fn list_type_functions() -> impl Iterator<Item = CatalogObject> {
 
 pub fn list_roles(catalog: &CatalogSnapshot) -> impl Iterator<Item = CatalogObject> {
     let roles = catalog.roles.keys().map(|name| create_object(compute_oid(name), None, name));
-    roles.chain([create_object(OWNER_OID, None, DATABASE_NAME)])
+    roles.chain([
+        create_object(OWNER_OID, None, DATABASE_NAME),
+        create_object(DATABASE_OWNER_OID, None, "pg_database_owner"),
+    ])
 }
 
 fn create_object(oid: i64, schema: Option<&'static str>, name: &str) -> CatalogObject {

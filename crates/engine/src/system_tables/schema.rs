@@ -4,9 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::{CatalogRelation, OutputColumn, format_identifier};
-use cutwise_types::{
-    ColumnSchema, DataType, POSTGRES_TYPES, TableSchema, Value, format_value, quote_identifier,
-};
+use cutwise_types::{ColumnSchema, DataType, POSTGRES_TYPES, TableSchema, Value, format_value};
 
 use super::objects::{FIRST_SYSTEM_TABLE_OID, compute_oid, format_function_prefix};
 use super::operations::join_names;
@@ -88,6 +86,13 @@ pub fn list_columns(context: &SessionContext) -> CatalogRelation {
     )
 }
 
+pub fn list_temporary_columns(context: &SessionContext) -> CatalogRelation {
+    build_column_table(context.temporary_tables.iter().flat_map(|table| {
+        let columns = (1..).zip(table.columns.clone());
+        columns.map(|(position, column)| ((table.name.as_str(), 0), position, column))
+    }))
+}
+
 /// Lists the columns of the schema `cutwise`.
 pub fn list_system_columns(node: &Node, context: &SessionContext) -> CatalogRelation {
     static COLUMNS: OnceLock<Vec<ColumnDescription>> = OnceLock::new();
@@ -131,9 +136,7 @@ fn describe_view(context: &SessionContext, name: &str) -> Option<Vec<ColumnSchem
         return None;
     }
     let context = SessionContext { is_describing_view: true, ..context.clone() };
-    let query = format!("SELECT * FROM public.{}", quote_identifier(name));
-    let statement = cutwise_sql::parse(&query).ok()?.pop()?;
-    let columns = cutwise_sql::describe(&statement, &context, &[]).ok()?.columns?.into_iter();
+    let columns = crate::renames::describe_view(&context, name).ok()?.into_iter();
     Some(columns.map(convert_output_column).collect())
 }
 

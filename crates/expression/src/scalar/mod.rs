@@ -129,6 +129,7 @@ impl<'a> Call<'a> {
             (CheckPrefix, _) => {
                 Err(Error::new(SqlState::PREFIX_EXHAUSTED, "a prefix join found too few rows"))
             }
+            (RaiseUnsupported, [Value::Text(feature)]) => Err(Error::unsupported(feature)),
             (CheckFinite, [value]) => cast::check_finite(value),
             (CheckSingleValue, [min, max, has_null, Value::Text(name)]) => {
                 check_single_value(min, max, has_null.as_boolean() == Some(true), name)

@@ -7,6 +7,7 @@ use cutwise_expression::{ColumnId, Expr, Function, evaluate};
 use cutwise_types::simd::{fold_slice, map_pairs, test_any};
 use cutwise_types::{Batch, Column, ColumnData, DataType, Result, Text, Value, compare_floats};
 
+use super::pairs::PairExtrema;
 use super::sum_evaluator::merge_nulls;
 use crate::keys::{ABSENT, compare_representations};
 use crate::relation::take_indexes;
@@ -30,6 +31,7 @@ pub(super) struct ExtremumAccumulator {
     compared_texts: ComparedTexts,
     /// For each group, a quotient is not the extremum if its product with `direction` is less.
     quotient_bounds: Vec<f64>,
+    pairs: PairExtrema,
 }
 
 /// For each entry of a dictionary that several chunks share, the group that it was last compared in.
@@ -69,6 +71,7 @@ impl ExtremumAccumulator {
             compared_texts: ComparedTexts::default(),
             value_bytes: 0,
             quotient_bounds: Vec::new(),
+            pairs: PairExtrema::default(),
         }
     }
 
@@ -76,6 +79,7 @@ impl ExtremumAccumulator {
         let is_generic = matches!(self.extrema, ColumnData::Generic(_));
         self.is_empty.len() * if is_generic { size_of::<Value>() } else { 9 }
             + self.value_bytes
+            + self.pairs.estimate_bytes()
             + size_of_val(self.quotient_bounds.as_slice())
     }
 
@@ -222,7 +226,24 @@ impl ExtremumAccumulator {
         }
     }
 
-    pub fn finish(self, group_count: usize) -> Column {
+    /// Adds the arrays of the two columns of `elements`. Returns false, and adds nothing, unless the
+    /// first has only integers.
+    pub fn add_pairs(&mut self, groups: &[u32], group_count: usize, elements: &Batch) -> bool {
+        let Column { data: ColumnData::Integer(keys), nulls } = &*elements.columns[0] else {
+            return false;
+        };
+        if nulls.as_ref().is_some_and(|nulls| test_any(nulls, |is_null| is_null)) {
+            return false;
+        }
+        self.pairs.add_rows(self.direction, (groups, group_count), keys, &elements.columns[1]);
+        true
+    }
+
+    pub fn finish(mut self, group_count: usize) -> Column {
+        let (groups, pairs) = std::mem::take(&mut self.pairs).finish(self.direction);
+        if !groups.is_empty() {
+            self.add_generic_values(&groups, group_count, &ColumnData::Generic(pairs).into());
+        }
         let empty_groups = Column::nulls(group_count - self.is_empty.len());
         Column::concatenate(&[Column::new(self.extrema, Some(self.is_empty)), empty_groups])
     }
@@ -302,7 +323,7 @@ impl Update<'_> {
 }
 
 /// Of equal values, the one with the least representation is the furthest in either `direction`.
-fn is_further(value: &Value, extremum: &Value, direction: Ordering) -> bool {
+pub(super) fn is_further(value: &Value, extremum: &Value, direction: Ordering) -> bool {
     match value.compare(extremum) {
         Ordering::Equal => compare_representations(value, extremum).is_lt(),
         ordering => ordering == direction,

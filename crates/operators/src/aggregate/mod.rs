@@ -11,6 +11,7 @@ mod group_scales;
 mod limbs;
 mod list;
 mod ordered;
+mod pairs;
 mod row_mask;
 mod selection;
 mod shared;

@@ -214,6 +214,19 @@ impl<'a> Accumulator<'a> {
                 extrema.divide_candidates(adder.groups, adder.group_count, operands)?;
             return self.add_inputs(call, &mut adder.select_rows(&groups), quotients, None);
         }
+        if let Self::Extremum(extrema) = self
+            && let Some((
+                Function::Array(cutwise_expression::ArrayFunction::Construct),
+                elements @ [_, _],
+            )) = call.arguments[0].as_call()
+            && extrema.add_pairs(
+                adder.groups,
+                adder.group_count,
+                &evaluate_all(elements, columns, chunk)?,
+            )
+        {
+            return Ok(());
+        }
         let Self::Sum(sums, counter) = self else {
             return self.add_inputs(
                 call,

@@ -2,7 +2,9 @@
 //! their partial states merge in any order.
 
 use cutwise_algebra::{AggregateCall, AggregateFunction, SortKey};
-use cutwise_expression::{Coercion, Expr, Finalizer, Function, TextFunction, fold_constants};
+use cutwise_expression::{
+    ArrayFunction, Coercion, Expr, Finalizer, Function, TextFunction, fold_constants,
+};
 use cutwise_types::{DataType, Error, Result, SqlState};
 
 use super::catalog_type::{reject_name_order, strip_declared_modifiers};
@@ -20,6 +22,8 @@ enum Definition {
     Bivariate(Finalizer, &'static [Term]),
     PairCount,
     JsonObject,
+    /// TimescaleDB's `first` or `last`: the second element of the extremum of `ARRAY[time, value]`.
+    Bookend(AggregateFunction),
 }
 
 /// A sum of products of the arguments with these indexes.
@@ -61,6 +65,8 @@ fn find_definition(name: &str) -> Option<Definition> {
         "regr_avgy" => Bivariate(Finalizer::Average, &[&[Y]]),
         "regr_count" => PairCount,
         "json_object_agg" => JsonObject,
+        "first" => Bookend(AggregateFunction::Min),
+        "last" => Bookend(AggregateFunction::Max),
         _ => return None,
     })
 }
@@ -91,6 +97,11 @@ impl LoweredAggregate {
                 append(append(Expr::text("{ "), columns.remove(0)), Expr::text(" }"))
                     .cast_to(data_type)
             }
+            Some((function @ Function::Array(ArrayFunction::Subscript), data_type)) => Expr::call(
+                function,
+                vec![columns.remove(0), super::literal::build_integer(2)],
+                data_type,
+            ),
             Some((function, data_type)) => Expr::call(function, columns, data_type),
             None => columns.remove(0),
         }
@@ -143,6 +154,9 @@ impl Binder<'_> {
                 lower_bivariate(Some(finalizer), terms, template.clone())?
             }
             (Definition::PairCount, [_, _]) => lower_bivariate(None, &[], template.clone())?,
+            (Definition::Bookend(function), [_, _]) => {
+                Some(lower_bookend(function, template.clone())?)
+            }
             (Definition::JsonObject, [key, value]) => {
                 Some(self.lower_json_object(key, value, &template)?)
             }
@@ -209,7 +223,9 @@ impl Binder<'_> {
                 elements @ [_, _, ..] if call.name == "count" => self.encode_row(elements)?.into(),
                 _ => self.bind_operand(argument)?,
             };
-            if let ("min" | "max", Some(data_type)) = (call.name.as_str(), operand.get_type()) {
+            if let ("min" | "max" | "first" | "last", Some(data_type)) =
+                (call.name.as_str(), operand.get_type())
+            {
                 reject_name_order(&call.name, data_type)?;
             }
             template.arguments.push(if is_ordered_set {
@@ -235,6 +251,22 @@ impl Binder<'_> {
             call.syntax.filter.as_ref().map(|filter| self.bind_boolean(filter)).transpose()?;
         Ok(template)
     }
+}
+
+/// The array has the type of its second element, which is the only one that is read.
+fn lower_bookend(function: AggregateFunction, mut call: AggregateCall) -> Result<LoweredAggregate> {
+    let array_type = get_array_type(call.arguments[0].get_type())?;
+    get_array_type(call.arguments[1].get_type())?;
+    let finalizer =
+        (Function::Array(ArrayFunction::Subscript), call.arguments[0].get_type().strip_modifiers());
+    let has_time = Expr::predicate(Function::IsNotNull, vec![call.arguments[1].clone()]);
+    call.filter =
+        Some(Expr::join_conjuncts(call.filter.into_iter().chain([has_time]).collect::<Vec<_>>()));
+    call.arguments.reverse();
+    let pair =
+        Expr::call(Function::Array(ArrayFunction::Construct), call.arguments, array_type.clone());
+    let call = AggregateCall { function, arguments: vec![pair], data_type: array_type, ..call };
+    Ok(LoweredAggregate { calls: vec![remove_redundant_clauses(call)], finalizer: Some(finalizer) })
 }
 
 fn remove_redundant_clauses(mut call: AggregateCall) -> AggregateCall {

@@ -14,6 +14,16 @@ use crate::parser::{create_limit_error, fold_identifier};
 
 impl Binder<'_> {
     pub(super) fn bind_alter_table(&mut self, alter: &ast::AlterTable) -> Result<Statement> {
+        if let [
+            AlterTableOperation::RenameTable { table_name: ast::RenameTableNameKind::To(new_name) },
+        ] = &alter.operations[..]
+            && let Ok(name) = get_public_name(&alter.name)
+            && self.find_temporary_table(None, &name).is_none()
+            && let Some(crate::CatalogRelation::View(..)) =
+                self.context.get_relation(Some("public"), &name)?
+        {
+            return Ok(Statement::RenameView { name, new_name: get_public_name(new_name)? });
+        }
         let table = self.find_table(&alter.name)?;
         reject_features(&[(self.reads_temporary_table, "ALTER TABLE of a temporary table")])?;
         match &alter.operations[..] {

@@ -15,6 +15,7 @@ use sqlparser::ast;
 use super::Binder;
 use super::data_type::bind_data_type;
 use super::naming::{get_catalog_object_name, split_object_name};
+use super::query::BoundQuery;
 use crate::parser::{parse_data_type, parse_object_name};
 use crate::predicate::{build_coalesce, count_nodes};
 use crate::{CatalogObject, ObjectKind, format_identifier};
@@ -282,6 +283,32 @@ impl Binder<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Converts each column of `query` with a type such as `regclass` whose column in `earlier` is an
+    /// integer, as a set operation does in PostgreSQL.
+    pub(super) fn convert_names_to_oids(
+        &mut self,
+        mut query: BoundQuery,
+        earlier: &BoundQuery,
+    ) -> Result<BoundQuery> {
+        let fields = query.plan.get_fields();
+        if !fields.iter().any(|field| has_object_names(&field.data_type)) {
+            return Ok(query);
+        }
+        let mut values = Vec::from_iter(fields.iter().map(|field| field.to_expr()));
+        let mut is_changed = false;
+        for (value, other) in values.iter_mut().zip(earlier.plan.get_fields()) {
+            if let Some(kind) =
+                get_named_kind(value.get_type()).filter(|_| other.data_type.is_integer())
+            {
+                (*value, is_changed) = (self.convert_to_oid(value.clone(), kind)?, true);
+            }
+        }
+        if is_changed {
+            query.plan = query.plan.project(self.factory.assign_ids(values));
+        }
+        Ok(query)
     }
 
     /// Replaces each sort key of `plan` that has a type such as `regclass` with its OID.

@@ -343,7 +343,16 @@ impl Binder<'_> {
                 identifiers.push(next.clone());
                 chain = rest;
             }
-            self.resolve_column(&identifiers)?
+            let column = self.resolve_column(&identifiers)?;
+            // PostgreSQL's type `name` has subscripts, of which `pg_dump` reads this one.
+            if column.get_type().is_text()
+                && identifiers.last().is_some_and(|name| fold_identifier(name) == "typname")
+                && let [ast::AccessExpr::Subscript(ast::Subscript::Index { index })] = chain
+                && self.bind_expr(index)? == build_integer(0)
+            {
+                return self.resolver.resolve_call("left", vec![column, build_integer(1)]);
+            }
+            column
         } else {
             self.bind_expr(root)?
         };

@@ -112,6 +112,7 @@ impl Binder<'_> {
             TableFactor::Table { name, alias, args: None, sample: None, with_hints, .. }
                 if with_hints.is_empty() =>
             {
+                self.record_reference(name, alias.is_some())?;
                 (self.bind_guarded_relation(name)?, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {

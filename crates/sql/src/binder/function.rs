@@ -51,6 +51,11 @@ impl<'a> Call<'a> {
             arguments if call.name == "make_interval" => {
                 call.arguments = order_interval_arguments(arguments)?;
             }
+            arguments if call.name == "time_bucket" => {
+                let arguments = arguments.iter().map(super::time_bucket::split_argument);
+                call.arguments =
+                    arguments.map(|argument| Ok(argument?.1)).collect::<Result<_>>()?;
+            }
             arguments => call.arguments = list_arguments(arguments)?,
         }
         for clause in &list.clauses {
@@ -144,6 +149,7 @@ impl Binder<'_> {
             return Ok(result);
         }
         match (call.name.as_str(), &call.arguments[..]) {
+            ("time_bucket", _) => self.bind_time_bucket(call),
             ("grouping", [_, ..]) => self.bind_grouping_call(&call.arguments),
             ("random" | "clock_timestamp" | "gen_random_uuid" | "nextval" | "pg_sleep", _) => {
                 Err(Error::unsupported(format_args!("the volatile function {}", call.name)))

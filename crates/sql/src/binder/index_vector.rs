@@ -210,6 +210,32 @@ impl Binder<'_> {
         )])
     }
 
+    /// `pg_dump` parses `indkey` in PostgreSQL's format, as numbers with spaces. Other clients are
+    /// promised an array, and select no `tableoid`.
+    pub(super) fn format_dumped_vectors(
+        &mut self,
+        plan: Plan,
+        columns: &mut [crate::OutputColumn],
+    ) -> Result<Plan> {
+        let is_dump =
+            columns.iter().any(|column| column.name == super::table::FIRST_HIDDEN_COLUMN_NAME);
+        if !is_dump || self.factory.lower_bounds.is_empty() {
+            return Ok(plan);
+        }
+        self.track_vectors(&plan);
+        let mut outputs = Vec::new();
+        for (field, column) in plan.get_fields().iter().zip(columns) {
+            let mut value = field.to_expr();
+            if find_lower_bound(&value, &self.factory.lower_bounds) == LowerBound::Zero {
+                value =
+                    self.resolver.resolve_call("array_to_string", vec![value, Expr::text(" ")])?;
+                column.data_type = value.get_type().clone();
+            }
+            outputs.push(value);
+        }
+        Ok(plan.project(self.factory.assign_ids(outputs)))
+    }
+
     /// Fails if `value` may be a vector, because a stored array starts at 1.
     pub(super) fn reject_stored_vector(&self, value: &Expr) -> Result<()> {
         let bound = find_lower_bound(value, &self.factory.lower_bounds);

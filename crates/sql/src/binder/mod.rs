@@ -45,9 +45,11 @@ mod subquery;
 mod subquery_keys;
 mod table;
 mod table_function;
+mod time_bucket;
 mod unsupported;
 mod view;
 mod view_barrier;
+mod view_renaming;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,6 +73,7 @@ use scope::Level;
 pub use stored_rows::STORED_ROWS_FUNCTION;
 pub use table::{HOME_COLUMN_NAME, create_home_column};
 use view_barrier::{ViewBarrier, bind_with_barriers};
+pub use view_renaming::rename_read_relation;
 
 /// The stack that a pass over a plan and an expression of the maximum depths may need.
 const STACK_RESERVE_BYTES: usize = 4 << 20;
@@ -146,6 +149,8 @@ struct Binder<'a> {
     /// Whether the rows that are being bound are the entries of a factor model.
     is_in_factor_model: bool,
     barrier: ViewBarrier,
+    /// Present while the text of a view is searched for a relation.
+    references: Option<view_renaming::RelationReferences>,
     nesting_depth: usize,
     /// Covers the cells of `VALUES` lists that are not literals.
     computed_values: Reservation,
@@ -173,6 +178,7 @@ impl<'a> Binder<'a> {
             reads_temporary_table: false,
             is_in_factor_model: false,
             barrier: ViewBarrier::default(),
+            references: None,
             nesting_depth: 0,
             computed_values: create_scratch_reservation(),
         }

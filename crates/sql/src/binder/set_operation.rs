@@ -71,6 +71,7 @@ impl Binder<'_> {
         is_distinct: bool,
         right: BoundQuery,
     ) -> Result<BoundQuery> {
+        let right = self.convert_names_to_oids(right, &left)?;
         let types = find_common_types(&operator.to_string(), &left, &right)?;
         let names = left.names.clone();
         let (mut left, mut right) =

@@ -27,7 +27,14 @@ impl Binder<'_> {
                 direction: *direction,
                 columns: Some(self.context.get_cursor_columns(name)?),
             }),
-            Syntax::Command(command) => Ok(Statement::clone(command)),
+            Syntax::Command(command) => {
+                if let Statement::NoEffect { relation_names, .. } = &**command {
+                    relation_names
+                        .iter()
+                        .try_for_each(|name| self.find_relation(None, name).map(drop))?;
+                }
+                Ok(Statement::clone(command))
+            }
         }
     }
 
@@ -98,7 +105,8 @@ impl Binder<'_> {
 
     pub(super) fn bind_result_query(&mut self, query: &ast::Query) -> Result<Query> {
         let query = self.bind_query(query)?;
-        let (columns, plan) = (query.get_columns(), self.factory.sort_result(query.plan));
+        let (mut columns, plan) = (query.get_columns(), self.factory.sort_result(query.plan));
+        let plan = self.format_dumped_vectors(plan, &mut columns)?;
         Ok(Query { columns, plan: self.finish_plan(plan)? })
     }
 }

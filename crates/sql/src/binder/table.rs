@@ -20,6 +20,9 @@ use crate::{CatalogRelation, Privilege, Statement};
 /// The hidden column that names a row's home node.
 pub const HOME_COLUMN_NAME: &str = "cutwise_node";
 
+/// `*` leaves out this column of a system view and all later ones, so adding those changes no stored view.
+pub(super) const FIRST_HIDDEN_COLUMN_NAME: &str = "tableoid";
+
 pub fn create_home_column() -> ColumnSchema {
     ColumnSchema {
         name: HOME_COLUMN_NAME.into(),
@@ -74,7 +77,11 @@ impl Binder<'_> {
         self.context.get_temporary_table(name).filter(|_| is_visible)
     }
 
-    fn find_relation(&mut self, schema: Option<&str>, name: &str) -> Result<CatalogRelation> {
+    pub(super) fn find_relation(
+        &mut self,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Result<CatalogRelation> {
         if let Some(table) = self.find_temporary_table(schema, name) {
             self.reads_temporary_table = true;
             return Ok(CatalogRelation::Table(table));
@@ -92,7 +99,9 @@ impl Binder<'_> {
             Statement::CreateTable { schema, .. }
             | Statement::CreateFilledTable { schema, is_temporary: false, .. } => &schema.name,
             Statement::ReplaceTable { new, .. } => &new.name,
-            Statement::CreateView { name, .. } => name,
+            Statement::CreateView { name, .. } | Statement::RenameView { new_name: name, .. } => {
+                name
+            }
             _ => return Ok(()),
         };
         let exists_in =
@@ -161,6 +170,10 @@ impl Binder<'_> {
             }
         };
         if is_system {
+            let columns = relation.scope.columns.iter_mut();
+            columns
+                .skip_while(|column| &*column.name != FIRST_HIDDEN_COLUMN_NAME)
+                .for_each(|column| column.is_hidden = true);
             self.restore_earlier_columns(&name, &mut relation.scope);
         }
         if schema.as_ref().is_none_or(|schema| schema == "public") && !is_temporary {

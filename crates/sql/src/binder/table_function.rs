@@ -109,6 +109,20 @@ impl Binder<'_> {
         }
     }
 
+    /// Splits each `name=value` of an array.
+    fn bind_option_table(&mut self, arguments: &[&ast::Expr]) -> Result<Relation> {
+        let (name, arguments) = ("unnest".into(), arguments.to_vec());
+        let call = TableCall { name, arguments, has_ordinality: false, alias: &None };
+        let plan = self.bind_table_function(&call)?.plan;
+        let option = plan.get_fields()[0].to_expr();
+        let extract = |pattern| {
+            self.resolver.resolve_call("substring", vec![option.clone(), Expr::text(pattern)])
+        };
+        let parts = vec![extract("^[^=]*")?, extract("=(.*)")?];
+        let plan = plan.project(self.factory.assign_ids(parts));
+        Ok(Relation::new(plan, Some("pg_options_to_table"), ["option_name", "option_value"]))
+    }
+
     pub(super) fn bind_table_function(&mut self, call: &TableCall) -> Result<Relation> {
         let TableCall { name, arguments, has_ordinality, alias } = call;
         if matches!(&**name, "marginals" | "most_probable_states") && !has_ordinality {
@@ -116,6 +130,9 @@ impl Binder<'_> {
         }
         if self.context.is_system_function(name) && !has_ordinality {
             return self.bind_system_function(name, arguments);
+        }
+        if name == "pg_options_to_table" && !has_ordinality {
+            return self.bind_option_table(arguments);
         }
         let arity = if name == "unnest" { 1 } else { arguments.len().max(1) };
         let arrays =

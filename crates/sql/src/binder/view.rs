@@ -145,6 +145,8 @@ impl Binder<'_> {
             }
             None => Default::default(),
         };
+        // The text of an inner view has locations of its own.
+        let references = self.references.take_if(|_| self.is_in_view);
         let enclosing = (
             std::mem::take(&mut self.levels),
             std::mem::take(&mut self.ctes),
@@ -155,6 +157,7 @@ impl Binder<'_> {
             binder.enter_definition(|binder| binder.bind_query_text(text))
         });
         (self.levels, self.ctes, self.visible_column_counts, self.is_in_view) = enclosing;
+        self.references = self.references.take().or(references);
         query
     }
 }

@@ -2,16 +2,17 @@
 
 use cutwise_types::Error;
 use sqlparser::ast::{TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
-use sqlparser::parser::Parser;
+use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
 use super::access::parse_access_statement;
 use super::{
-    ParseResult, ParsedStatement, Syntax, consume_any_words, consume_words, is_at_statement_end,
-    parse_name, parse_option_value, parse_optional_list, starts_with_words,
+    ParseResult, ParsedStatement, Syntax, consume_any_words, consume_words, fold_identifier,
+    is_at_statement_end, parse_name, parse_option_value, parse_optional_list, starts_with_words,
 };
+use crate::binder::get_public_name;
 use crate::binder::naming::get_unqualified_name;
-use crate::{IsolationLevel, Statement, TransactionModes};
+use crate::{DATABASE_NAME, IsolationLevel, Statement, TransactionModes};
 
 /// The first words of PostgreSQL's other commands.
 const UNSUPPORTED_COMMANDS: &str = "alter database,alter default privileges,alter system,call,\
@@ -37,6 +38,9 @@ impl ParsedStatement {
 pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement>> {
     if consume_words(parser, "create schema if not exists public") {
         return Ok(Some(Statement::CreatePublicSchema));
+    }
+    if let Some(statement) = parser.maybe_parse(parse_relation_command)? {
+        return Ok(Some(statement));
     }
     reject_unsupported_command(parser)?;
     Ok(Some(if consume_any_words(parser, &["begin", "start transaction"]) {
@@ -90,6 +94,33 @@ pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement
     } else {
         return Ok(parse_access_statement(parser)?.map(Statement::Access));
     }))
+}
+
+/// Parses `ALTER VIEW ... RENAME TO`, and the lock and the owner that `pg_dump` names.
+fn parse_relation_command(parser: &mut Parser) -> Result<Statement, ParserError> {
+    let parse_relation = |parser: &mut Parser| {
+        get_public_name(&parser.parse_object_name(false)?)
+            .map_err(|error| ParserError::ParserError(error.message))
+    };
+    let is_view = consume_words(parser, "alter view");
+    if !is_view && consume_any_words(parser, &["lock table", "lock"]) {
+        let relation_names = parser.parse_comma_separated(parse_relation)?;
+        if consume_any_words(parser, &["in access share mode nowait", "in access share mode"]) {
+            return Ok(Statement::NoEffect { tag: "LOCK TABLE", relation_names });
+        }
+    } else if is_view || consume_words(parser, "alter table") {
+        let name = parse_relation(parser)?;
+        if is_view && consume_words(parser, "rename to") {
+            return Ok(Statement::RenameView { name, new_name: parse_relation(parser)? });
+        }
+        if consume_words(parser, "owner to")
+            && fold_identifier(&parser.parse_identifier()?) == DATABASE_NAME
+        {
+            let tag = if is_view { "ALTER VIEW" } else { "ALTER TABLE" };
+            return Ok(Statement::NoEffect { tag, relation_names: vec![name] });
+        }
+    }
+    Err(ParserError::ParserError(String::new()))
 }
 
 /// Parses the options and tables of `ANALYZE` or `VACUUM`, and returns them as a `VACUUM`.

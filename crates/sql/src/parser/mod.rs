@@ -25,6 +25,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
+pub(crate) use self::escape_strings::advance_location;
 use crate::{FetchDirection, Statement};
 pub use catalog_function::{CatalogFunction, parse_catalog_functions};
 pub(crate) use copy::{Copy, CopySource};
