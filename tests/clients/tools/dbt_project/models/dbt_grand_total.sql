@@ -1,0 +1,2 @@
+{{ config(materialized="view") }}
+select sum(kwh) as kwh from {{ ref("dbt_totals") }}
