@@ -187,7 +187,7 @@ impl<'a> Interpreter<'a> {
         let hold_rows = |rows: Batch| self.hold_rows(stage.root, rows);
         // Each arm is boxed, so that a stage allocates only for its own operator.
         let run = match (stage.root, &stage.step, started_lookup) {
-            (Plan::Exchange(exchange), ..) if self.is_pulled(exchange) => {
+            (Plan::Exchange(exchange), ..) if self.is_pulled(stage, exchange) => {
                 self.pull_rows(stage, exchange, inputs, channel).boxed()
             }
             (Plan::Exchange(exchange), ..) => {

@@ -81,8 +81,10 @@ pub fn is_gather(exchange: &Exchange, routes: &[Route], coordinator: NodeId) -> 
 }
 
 impl Interpreter<'_> {
-    pub fn is_pulled(&self, exchange: &Exchange) -> bool {
+    pub fn is_pulled(&self, stage: &Stage<'_>, exchange: &Exchange) -> bool {
+        // A stage with a `broadcast_route` has output on every rank.
         self.program.result_storage.is_export()
+            && stage.broadcast_route.is_none()
             && !self.is_recursive
             && is_gather(exchange, &self.routes, self.rank.control_tree.root)
     }
