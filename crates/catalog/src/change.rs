@@ -144,6 +144,12 @@ pub enum CatalogChange {
         name: String,
         new_name: String,
     },
+    /// As `SetTopology`, with the topology that `delta` gives. Fails unless that has `checksum`.
+    ChangeTopology {
+        expected_topology_version: u64,
+        delta: cutwise_topology::TopologyDelta,
+        checksum: u64,
+    },
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -230,6 +236,11 @@ impl CatalogSnapshot {
             }
             SetTopology { expected_topology_version, topology } => {
                 self.set_topology(*expected_topology_version, topology)
+            }
+            ChangeTopology { expected_topology_version, delta, checksum } => {
+                self.check_topology_version(*expected_topology_version)?;
+                let topology = self.apply_topology_delta(delta, *checksum)?;
+                self.set_topology(*expected_topology_version, &topology)
             }
             SetCandidates { home, expected, candidates } => {
                 self.set_candidates(*home, expected, candidates)

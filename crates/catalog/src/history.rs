@@ -158,6 +158,8 @@ impl History {
         match previous.apply_change(&change) {
             Ok(next) if !self.check_seeded_rows(&next) => return,
             Ok(next) => self.publish_snapshot(next),
+            // The sender then repeats the change with its whole topology.
+            Err(_) if previous.normalize_change(&change, &previous.topology) != change => return,
             Err(error) => {
                 return tracing::error!(%error, base.version, "cannot apply a committed change");
             }
@@ -165,8 +167,9 @@ impl History {
         if recent_changes.len() == MAX_RETAINED_CHANGES {
             recent_changes.pop_front();
         }
-        recent_changes.push_back(change.clone());
-        self.send_to_neighbours(&Update::Changes { base, changes: vec![change] }, source);
+        recent_changes.push_back(previous.normalize_change(&change, &self.get_snapshot().topology));
+        let changes = vec![previous.compress_change(&change)];
+        self.send_to_neighbours(&Update::Changes { base, changes }, source);
         self.confirm_position(self.get_snapshot().get_position());
     }
 

@@ -31,6 +31,7 @@ mod seed_record;
 mod snapshot;
 mod stored_views;
 mod table_replacement;
+mod topology_changes;
 mod transactions;
 mod transfer;
 mod voters;

@@ -12,7 +12,9 @@ use crate::mesh::generate_mesh;
 use crate::topology::create_error;
 use crate::{REFERENCE_BANDWIDTH_BPS, REFERENCE_LATENCY, Topology, TopologyFile};
 
-pub const MAX_GENERATED_NODE_COUNT: usize = 1000;
+pub const MAX_GENERATED_NODE_COUNT: usize = 10_000;
+/// A clique of this size has half a million links.
+const MAX_CLIQUE_NODE_COUNT: usize = 1000;
 const CUT_LINK_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,9 +80,13 @@ impl Topology {
         bandwidth_bps: u64,
         latency: Duration,
     ) -> Result<Self> {
-        if !(2..=MAX_GENERATED_NODE_COUNT).contains(&node_count) {
+        let max_node_count = match kind {
+            TopologyKind::Clique => MAX_CLIQUE_NODE_COUNT,
+            _ => MAX_GENERATED_NODE_COUNT,
+        };
+        if !(2..=max_node_count).contains(&node_count) {
             return Err(create_error(format!(
-                "the node count must be between 2 and {MAX_GENERATED_NODE_COUNT}, not {node_count}"
+                "the node count must be between 2 and {max_node_count}, not {node_count}"
             )));
         }
         let mut pairs = generate_pairs(kind, node_count, &mut ChaCha8Rng::seed_from_u64(seed));

@@ -6,6 +6,7 @@
 mod bound;
 mod cost;
 mod cut;
+mod delta;
 mod ears;
 mod file;
 mod generate;
@@ -24,6 +25,7 @@ mod tree_encoding;
 pub use bound::LowerBound;
 pub use cost::{Demand, Direction, MAX_FRAME_PAYLOAD_BYTES, RouteCost};
 pub use cut::Cut;
+pub use delta::TopologyDelta;
 pub use file::{LinkEntry, NodeEntry, REFERENCE_BANDWIDTH_BPS, REFERENCE_LATENCY, TopologyFile};
 pub use generate::{MAX_GENERATED_NODE_COUNT, TopologyKind};
 pub use graph::{Edge, Graph, LinkSlowdown, Outages, SlowLinks, UNREACHABLE};

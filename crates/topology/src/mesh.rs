@@ -28,10 +28,12 @@ pub(crate) fn generate_mesh(node_count: usize, rng: &mut ChaCha8Rng) -> Vec<Pair
     let nearest: Vec<_> = (0..node_count).map(|node| sort_core(&sites, core_count, node)).collect();
     let mut links = build_spanning_tree(&sites[..core_count]);
     remove_bridges(&sites[..core_count], &nearest, &mut links);
-    links.extend((core_count..node_count).map(|spur| (nearest[spur][0], spur)));
+    links.extend((core_count..node_count).map(|spur| (nearest[spur][0].into(), spur)));
 
     let mut short_links: Vec<_> = (0..core_count)
-        .flat_map(|node| nearest[node].iter().take(NEAR_SITE_COUNT).map(move |&near| (node, near)))
+        .flat_map(|node| {
+            nearest[node].iter().take(NEAR_SITE_COUNT).map(move |&near| (node, near.into()))
+        })
         .collect();
     short_links.shuffle(rng);
     let hub_count = node_count.div_ceil(NODES_PER_HUB);
@@ -83,10 +85,10 @@ fn measure_distance(sites: &[(f64, f64)], (first, second): Pair) -> u64 {
 }
 
 /// Returns the other core sites by ascending distance from `node`.
-fn sort_core(sites: &[(f64, f64)], core_count: usize, node: usize) -> Vec<usize> {
+fn sort_core(sites: &[(f64, f64)], core_count: usize, node: usize) -> Vec<u16> {
     let mut others: Vec<_> = (0..core_count).filter(|&other| other != node).collect();
     others.sort_by_cached_key(|&other| measure_distance(sites, (node, other)));
-    others
+    Vec::from_iter(others.iter().map(|&other| other as u16))
 }
 
 /// Returns the Euclidean minimum spanning tree, by Prim's algorithm.
@@ -109,7 +111,7 @@ fn build_spanning_tree(sites: &[(f64, f64)]) -> Vec<Pair> {
 
 /// Closes a cycle over each link of a spanning tree, leaves first, with the shortest link that
 /// leaves the subtree below it.
-fn remove_bridges(sites: &[(f64, f64)], nearest: &[Vec<usize>], links: &mut Vec<Pair>) {
+fn remove_bridges(sites: &[(f64, f64)], nearest: &[Vec<u16>], links: &mut Vec<Pair>) {
     let graph = build_graph(sites.len(), links);
     let depths = graph.get_hop_counts(NodeId(0));
     let mut parents = vec![0; sites.len()];
@@ -128,7 +130,7 @@ fn remove_bridges(sites: &[(f64, f64)], nearest: &[Vec<usize>], links: &mut Vec<
         let hop_counts = graph.get_hop_counts(NodeId(child as u16));
         let is_below = |node: usize| depths[node] == depths[child] + hop_counts[node];
         let find_exit = |inner: usize| {
-            let pairs = nearest[inner].iter().map(move |&outer| (inner, outer));
+            let pairs = nearest[inner].iter().map(move |&outer| (inner, usize::from(outer)));
             pairs.into_iter().find(|&pair| !is_below(pair.1) && pair != (child, parents[child]))
         };
         let exits = (0..sites.len()).filter(|&node| is_below(node)).filter_map(find_exit);

@@ -59,7 +59,12 @@ impl ConsensusClient {
 
     pub async fn commit_change(&self, change: CatalogChange) -> Outcome {
         let byte_count = encode_message(&change).len();
-        if byte_count > MAX_CHANGE_BYTES && !matches!(change, CatalogChange::SetTopology { .. }) {
+        if byte_count > MAX_CHANGE_BYTES
+            && !matches!(
+                change,
+                CatalogChange::SetTopology { .. } | CatalogChange::ChangeTopology { .. }
+            )
+        {
             let message = format!(
                 "the definitions of this transaction take {byte_count} bytes, and the limit is \
                  {MAX_CHANGE_BYTES}; use several transactions, or keep long lists of values in a table"

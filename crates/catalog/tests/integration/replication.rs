@@ -325,6 +325,36 @@ async fn a_new_node_replaces_its_own_genesis_with_the_catalog() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn topology_deltas_give_one_result_on_nodes_whose_files_had_other_addresses() {
+    let mut cluster = Cluster::start(TopologyKind::Ring, 40).await;
+    let original = cluster.genesis.topology.clone();
+    let voter = cluster.genesis.voters.first().unwrap();
+    let other = original.list_nodes().difference(&cluster.genesis.voters).first().unwrap();
+    for node in [voter, other] {
+        Arc::make_mut(&mut cluster.genesis.topology).set_address(node, format!("host{}:1", node.0));
+        cluster.running.remove(&node);
+        cluster.start_node(node).await;
+    }
+    sleep(20 * SECOND).await;
+    let mut file = original.to_file();
+    for is_first_change in [true, false] {
+        let catalog = cluster.get_catalog(NodeId(39)).get_snapshot();
+        let mut link = file.links[0].clone();
+        link.target = original.get_name(NodeId(10 + u16::from(is_first_change))).into();
+        file.links.push(link);
+        file.links[5].latency_ms += 1.0;
+        if !is_first_change {
+            file.links.remove(3);
+        }
+        let topology = Arc::new(file.build_topology().unwrap());
+        let change = catalog.plan_topology_change(topology.clone()).unwrap();
+        assert_eq!(cutwise_runtime::encode_message(&change).len() < 100, !is_first_change);
+        cluster.propose(change).await.unwrap();
+        assert_eq!(cluster.check_agreement().await.topology, topology);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_with_another_initial_schema_does_not_serve() {
     let mut cluster = Cluster::start(TopologyKind::Line, 9).await;
     let genesis = cluster.genesis.apply_change(&create_table("t")).unwrap();

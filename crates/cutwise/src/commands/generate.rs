@@ -34,7 +34,7 @@ pub struct MeshArguments {
     /// One of line, ring, grid, tree, clique, mesh and two-meshes.
     #[arg(long, default_value = "mesh")]
     kind: TopologyKind,
-    /// The number of nodes, from 2 to 1000.
+    /// The number of nodes, from 2 to 10000, or to 1000 for a clique.
     #[arg(long, value_name = "COUNT", default_value_t = 16)]
     nodes: usize,
     /// The same seed and options give the same files.

@@ -62,11 +62,7 @@ impl Session {
         check_transition(node.get_id(), &previous.topology, &topology)?;
         let checks = list_safety_checks(&previous, &topology);
         let removed_nodes = previous.topology.list_nodes().difference(&topology.list_nodes());
-        let mut change = CatalogChange::SetTopology {
-            expected_topology_version: previous.topology_version,
-            topology,
-        };
-        previous.apply_change(&change)?;
+        let mut change = previous.plan_topology_change(topology)?;
 
         for (target, request) in checks {
             if let Err(error) = send_request::<()>(node, target, request, REQUEST_TIMEOUT).await {

@@ -12,7 +12,7 @@ fn every_kind_is_valid_and_reproducible_at_small_sizes() {
             assert_eq!(Topology::parse_json(&topology.to_json()).unwrap(), topology);
         }
         assert!(
-            Topology::generate(kind, 1, 0).is_err() && Topology::generate(kind, 1001, 0).is_err()
+            Topology::generate(kind, 1, 0).is_err() && Topology::generate(kind, 10_001, 0).is_err()
         );
     }
 }
