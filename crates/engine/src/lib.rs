@@ -65,7 +65,7 @@ mod uninformed_nodes;
 mod upsert;
 mod write_set;
 
-pub use activity::{ActivityFilter, ActivityReport, QueryReport, SharedReservation};
+pub use activity::{ActivityFilter, ActivityReport, NodeHealth, QueryReport, SharedReservation};
 pub use authorization::OPERATOR_ROLE;
 pub use client_input::{InputFormat, SessionMemory, estimate_decoding_memory};
 pub use command::Command;

@@ -127,6 +127,8 @@ pub struct Node {
     pub resources: NodeResources,
     /// Cancelling it stops every task of the node at once, as a crash does.
     pub shutdown: CancellationToken,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) start_time: tokio::time::Instant,
     pub(crate) admission: Arc<Admission>,
     pub(crate) table_locks: Arc<TableLocks>,
     pub(crate) committing_transactions: CommittingTransactions,
@@ -237,6 +239,8 @@ impl Node {
             executor,
             resources,
             shutdown,
+            disk: disk.clone(),
+            start_time: tokio::time::Instant::now(),
             admission,
             table_locks: Arc::default(),
             steady_time: SteadyTime::default(),

@@ -9,6 +9,7 @@ mod availability;
 mod cuts;
 mod dataset;
 mod distributed_writes;
+mod grid_changes;
 mod holder_index;
 mod outages;
 mod peak;
@@ -29,7 +30,7 @@ use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | distributed SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst] ... | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] | topology SEED NODE_COUNT | replicated SEED NODE_COUNT | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | distributed SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst] ... | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -86,6 +87,12 @@ async fn main() -> Result<()> {
         ["shuffles", seed, node_count, kind, row_count, ref filter @ ..] => {
             let topology = Topology::generate(kind.parse()?, node_count.parse()?, seed.parse()?)?;
             shuffles::measure_shuffles(&topology, seed.parse()?, row_count.parse()?, filter).await
+        }
+        ["topology", seed, node_count] => {
+            grid_changes::measure_topology_changes(seed.parse()?, node_count.parse()?).await
+        }
+        ["replicated", seed, node_count] => {
+            grid_changes::measure_replicated_tables(seed.parse()?, node_count.parse()?).await
         }
         ["cuts", seed] => cuts::measure_cuts(seed.parse()?).await.map(drop),
         ["availability", seed, node_count, seconds] => {

@@ -7,10 +7,11 @@ use std::time::Duration;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Class, Service};
 use cutwise_types::{NodeId, NodeSet};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use serde::{Deserialize, Serialize};
 
-use super::{ActivityFilter, ActivityReport, Request};
+use super::health::subtract_median_offset;
+use super::{ActivityFilter, ActivityReport, NodeHealth, Request};
 use crate::Node;
 
 /// A node waits this long for a subtree, and `TIMEOUT_PER_HOP` more for each level of it. A call
@@ -44,7 +45,9 @@ impl Node {
             nodes,
             hop_limit: depth + SPARE_HOP_COUNT,
         };
-        request.gather_report(self, self.create_query_class()).await
+        let mut report = request.gather_report(self, self.create_query_class()).await;
+        subtract_median_offset(&mut report.health);
+        report
     }
 }
 
@@ -54,7 +57,7 @@ impl GatherRequest {
         {
             node.gather_trace(id, &self.viewer).await;
         }
-        let own_report = match self.nodes.remove(node.get_id()) {
+        let mut own_report = match self.nodes.remove(node.get_id()) {
             true => ActivityReport::describe_node(node, self.filter, &self.viewer),
             false => ActivityReport::default(),
         };
@@ -71,9 +74,23 @@ impl GatherRequest {
             let request =
                 Self { filter: self.filter, viewer: self.viewer.clone(), nodes, hop_limit };
             let payload = encode_message(&Request::Gather(request));
-            node.mesh.call(neighbour, Service::ACTIVITY, class, payload, timeout)
+            let call = node.mesh.call(neighbour, Service::ACTIVITY, class, payload, timeout);
+            let probe = self.filter.includes_health.then(|| node.measure_clock_offset(neighbour));
+            async move {
+                let (offset, reply) = join(OptionFuture::from(probe), call).await;
+                let mut report: ActivityReport = decode_message(&reply.ok()?).ok()?;
+                report
+                    .health
+                    .iter_mut()
+                    .for_each(|health| health.add_clock_offset(offset.flatten()));
+                Some(report)
+            }
         });
-        let replies = join_all(calls).await.into_iter();
-        own_report.merge_reports(replies.flat_map(|reply| decode_message(&reply?)))
+        let includes_health = self.filter.includes_health && !own_report.nodes.is_empty();
+        let own_health =
+            OptionFuture::from(includes_health.then(|| NodeHealth::describe_node(node)));
+        let (replies, own_health) = join(join_all(calls), own_health).await;
+        own_report.health.extend(own_health);
+        own_report.merge_reports(replies.into_iter().flatten())
     }
 }

@@ -1,6 +1,7 @@
 //! What the sessions of all nodes are doing, and how one session stops another.
 
 mod gathering;
+mod health;
 mod registry;
 mod report;
 mod signals;
@@ -12,6 +13,7 @@ use cutwise_transport::{Class, Service};
 use serde::{Deserialize, Serialize};
 
 use self::gathering::GatherRequest;
+pub use self::health::NodeHealth;
 pub use self::registry::{SessionEntry, SessionRegistry, SharedReservation};
 pub(crate) use self::report::shorten_text;
 pub use self::report::{ActivityFilter, ActivityReport, QueryReport, REDACTED_TEXT};
@@ -22,6 +24,8 @@ use crate::Node;
 enum Request {
     Gather(GatherRequest),
     Signal(SignalRequest),
+    /// Returns the wall clock.
+    ReadClock,
 }
 
 pub async fn serve_activity_requests(node: Node) {
@@ -39,6 +43,7 @@ pub async fn serve_activity_requests(node: Node) {
                     encode_message(&request.gather_report(&receiver, address.class).await)
                 }
                 Request::Signal(request) => encode_message(&request.apply_signal(&receiver)),
+                Request::ReadClock => encode_message(&(receiver.config.wall_clock)()),
             };
             receiver.mesh.reply(address, reply);
         });

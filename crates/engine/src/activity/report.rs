@@ -28,6 +28,7 @@ pub struct ActivityFilter {
     /// Selects only this query, with its whole text and its plan.
     pub query_id: Option<u64>,
     pub includes_links: bool,
+    pub includes_health: bool,
     pub includes_restore_points: bool,
     /// Selects only this query, with its trace, which its node gathers first.
     pub traced_query_id: Option<u64>,
@@ -41,6 +42,8 @@ pub struct ActivityReport {
     /// Running queries come first, and then the others by their time since they ended.
     pub queries: Vec<QueryReport>,
     pub links: Vec<LinkReport>,
+    /// In the order of the nodes.
+    pub health: Vec<super::NodeHealth>,
     pub restore_points: RestorePointReports,
 }
 
@@ -169,8 +172,10 @@ impl ActivityReport {
             self.sessions.extend(other.sessions);
             self.queries.extend(other.queries);
             self.links.extend(other.links);
+            self.health.extend(other.health);
             self.restore_points.merge_reports(other.restore_points);
         }
+        self.health.sort_by_key(|health| health.node);
         self.sessions.sort_by_key(|session| session.process_id);
         self.queries.sort_by_key(|query| query.age);
         let mut counts = [0; 2];

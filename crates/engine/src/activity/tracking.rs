@@ -145,7 +145,10 @@ impl Session {
         let report =
             self.node.gather_activity(topology.list_nodes(), filter, &self.entry.role_name).await;
         let silent_nodes = topology.list_nodes().difference(&report.nodes);
-        if !silent_nodes.is_empty() {
+        // The table of health has a row for each of them.
+        let is_health_only =
+            filter == ActivityFilter { includes_health: true, ..Default::default() };
+        if !silent_nodes.is_empty() && !is_health_only {
             let names = format_node_names(&topology, &silent_nodes);
             let subject = match filter.includes_restore_points {
                 true => "restore point files",

@@ -8,6 +8,7 @@ mod activity;
 mod advice;
 mod definitions;
 mod functions;
+mod health;
 mod objects;
 mod operations;
 mod restore_points;
@@ -49,6 +50,7 @@ const SYSTEM_TABLES: &[(&str, RowLister)] = &[
     ("replicas", |node, _| operations::list_replicas(node)),
     ("queries", |node, context| activity::list_queries(node, context)),
     ("cluster_queries", |_, context| activity::list_cluster_queries(context)),
+    ("cluster_metrics", |_, context| health::list_cluster_metrics(context)),
     ("sessions", |_, context| activity::list_sessions(context)),
     ("definitions", |_, context| definitions::list_definitions(context)),
     ("restore_points", |_, context| restore_points::list_restore_points(context)),

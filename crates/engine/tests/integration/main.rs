@@ -7,6 +7,7 @@ mod activity;
 mod aged_tables;
 mod atomic_ddl;
 mod catalog_recovery;
+mod cluster_metrics;
 mod compatibility;
 mod concurrent_ddl;
 mod damaged_files;

@@ -13,6 +13,7 @@ pub struct Request {
     pub method: String,
     /// Without the query string.
     pub path: String,
+    pub query: String,
     pub host: Option<String>,
     pub authorization: Option<String>,
 }
@@ -49,6 +50,7 @@ impl Request {
         Some(Self {
             method: parsed.method?.to_owned(),
             path: target.path().to_owned(),
+            query: target.query().unwrap_or_default().to_owned(),
             host: target.authority().or(host.as_ref()).map(Authority::to_string),
             authorization: list_values("authorization").next(),
         })

@@ -81,8 +81,12 @@ pub fn render_metrics(node: &Node) -> Response {
         "Queries that joined an identical one",
         queries.shared_count,
     );
+    encode_metrics(&registry)
+}
+
+pub fn encode_metrics(registry: &Registry) -> Response {
     let mut text = String::new();
-    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    encode(&mut text, registry).expect("writing to a string cannot fail");
     Response::new(CONTENT_TYPE, text)
 }
 

@@ -1,6 +1,7 @@
 //! Serves metrics, health checks and the dashboard. No request changes state.
 
 mod access;
+mod cluster_metrics;
 mod dashboard;
 mod listener;
 mod message;
@@ -28,7 +29,13 @@ async fn handle_request(
         return Response::from_status(StatusCode::NOT_IMPLEMENTED, "use GET or HEAD");
     }
     match &*request.path {
-        "/metrics" => metrics::render_metrics(node),
+        "/metrics" => match request.query.split('&').find_map(|pair| pair.strip_prefix("scope=")) {
+            None | Some("node") => metrics::render_metrics(node),
+            Some("cluster") => cluster_metrics::render_cluster_metrics(node).await,
+            Some(_) => {
+                Response::from_status(StatusCode::BAD_REQUEST, "scope must be node or cluster")
+            }
+        },
         "/health/live" => Response::from_status(StatusCode::OK, "ok"),
         "/health/ready" => check_readiness(node),
         path if let Some(role) = role
