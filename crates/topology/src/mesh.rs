@@ -56,8 +56,28 @@ pub(crate) fn generate_mesh(node_count: usize, rng: &mut ChaCha8Rng) -> Vec<Pair
     let long_counts =
         Vec::from_iter(0..long_links.len().min(link_count.saturating_sub(links.len())));
     complete_links(long_counts.partition_point(|&long_count| {
-        build_graph(node_count, &complete_links(long_count)).compute_diameter() > MAX_DIAMETER
+        exceeds_max_diameter(node_count, &complete_links(long_count))
     }))
+}
+
+/// Searches from 64 sites at once, with one bit for each.
+fn exceeds_max_diameter(node_count: usize, links: &[Pair]) -> bool {
+    (0..node_count).step_by(64).any(|first_source| {
+        let mut reached = vec![0u64; node_count];
+        for (bit, sources) in reached[first_source..].iter_mut().take(64).enumerate() {
+            *sources = 1 << bit;
+        }
+        for _ in 0..MAX_DIAMETER {
+            let previous = reached.clone();
+            for &(first, second) in links {
+                reached[first] |= previous[second];
+                reached[second] |= previous[first];
+            }
+        }
+        reached
+            .iter()
+            .any(|sources| sources.count_ones() as usize != 64.min(node_count - first_source))
+    })
 }
 
 /// Lists the core sites, each next one being the farthest in hops from those before it.
