@@ -33,6 +33,8 @@ pub struct ReplicatedRead {
     unavailable_timeout: Duration,
     /// Makes writes wait for the confirmation, so that a series of them cannot starve the read.
     registrations: Mutex<Vec<watch::Receiver<()>>>,
+    /// Keeps the files of each attempt on this node, for the ranks of a resumed one.
+    contents: Mutex<Vec<Arc<TableContent>>>,
 }
 
 impl ReplicatedRead {
@@ -45,7 +47,14 @@ impl ReplicatedRead {
         if fixed_versions.is_none() {
             store.catalog.keep_snapshot_confirmed(READ_LEASE);
         }
-        Self { store, tables, fixed_versions, unavailable_timeout, registrations: Mutex::default() }
+        Self {
+            store,
+            tables,
+            fixed_versions,
+            unavailable_timeout,
+            registrations: Mutex::default(),
+            contents: Mutex::default(),
+        }
     }
 
     pub fn get_tables(&self) -> &[TableId] {
@@ -76,6 +85,7 @@ impl ReplicatedRead {
         for (table, version) in self.list_versions(catalog) {
             contents.insert(table, self.store.load_content(table, &version, None).await?);
         }
+        self.contents.lock().extend(contents.values().cloned());
         Ok(contents)
     }
 
