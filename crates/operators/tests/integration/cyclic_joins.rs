@@ -44,17 +44,18 @@ fn group_optionally(
 fn random_cycles_match_the_reference() {
     // Variable `i` is column `COLUMNS[i]` of each table: an integer, a text, a numeric or a Boolean.
     const COLUMNS: [usize; 4] = [1, 2, 4, 6];
-    let graphs: [&[[usize; 2]]; 3] = [
+    let graphs: [&[[usize; 2]]; 4] = [
         &[[0, 1], [1, 2], [0, 2]],
         &[[0, 1], [1, 2], [2, 3], [0, 3]],
         &[[0, 1], [1, 2], [0, 2], [2, 3], [0, 3]],
+        &[[0, 1], [1, 2], [0, 2], [2, 3], [0, 3], [1, 3]],
     ];
     let mut nonempty_count = 0;
-    for seed in 0..90 {
+    for seed in 0..120 {
         let (mut generator, mut context) = (Generator::new(seed), create_context());
-        let rows = generator.generate_rows(if seed % 3 == 0 { 30 } else { 12 });
+        let rows = generator.generate_rows(if seed % 4 == 0 { 30 } else { 12 });
         context.tables.insert(TableId(0), generator.generate_snapshot(&rows));
-        let mut edges = graphs[seed as usize % 3].to_vec();
+        let mut edges = graphs[seed as usize % 4].to_vec();
         edges.shuffle(&mut generator.rng);
         let mut inputs = Vec::from_iter(edges.into_iter().map(|edge| {
             let scan = generator.generate_scan(TableId(0));
@@ -76,7 +77,7 @@ fn random_cycles_match_the_reference() {
             inputs.insert(generator.rng.random_range(0..=inputs.len()), (plan, variables));
         }
     }
-    assert!(nonempty_count > 45, "only {nonempty_count} plans returned rows");
+    assert!(nonempty_count > 60, "only {nonempty_count} plans returned rows");
 }
 
 /// Returns `edges` with the columns of `variables`, whose ids start at `first_id`.

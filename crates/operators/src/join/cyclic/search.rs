@@ -9,6 +9,8 @@ use crate::LocalContext;
 use crate::stream::{Flow, try_continue};
 
 const STEPS_BETWEEN_CHECKS: u64 = 1 << 16;
+/// A search for an id takes about as long as testing this many ids.
+const SEARCH_COST: usize = 8;
 
 /// The rows of an atom in the order of their ids of its variables.
 pub(super) struct Trie {
@@ -21,6 +23,23 @@ pub(super) struct Trie {
     rows: Vec<u32>,
 }
 
+/// The ids of a variable that are common to the tries which lack the previous variable. They stay valid
+/// while only that variable changes.
+#[derive(Default)]
+struct Intersection {
+    /// The index of each such trie, and the variable's level there. Empty unless there are several.
+    members: Vec<(usize, usize)>,
+    /// The rows of each member for which the other fields hold.
+    ranges: Vec<Range<usize>>,
+    /// The steps that were spent on these rows without `ids`. `None` once `ids` is filled.
+    spent_step_count: Option<usize>,
+    ids: Vec<u32>,
+    /// For each of `ids`, its rows in each member.
+    rows: Vec<Range<usize>>,
+    /// For each id, one more than its index in `ids`, or 0.
+    positions: Vec<u32>,
+}
+
 /// Receives, for each atom, its row in each of some tuples.
 type TupleSink<'a> = dyn FnMut(&[Vec<u32>]) -> Result<Flow> + 'a;
 
@@ -28,6 +47,8 @@ pub(super) struct Search<'a> {
     tries: &'a [Trie],
     /// For each variable, the index of each trie that has it, and its level there.
     members: Vec<Vec<(usize, usize)>>,
+    /// For each variable.
+    intersections: Vec<Intersection>,
     /// For each trie, the rows that match its first 0, 1, ... variables.
     ranges: Vec<Vec<Range<usize>>>,
     /// For each trie, its row in each tuple that was not output yet.
@@ -86,13 +107,25 @@ fn count_leading(ids: &[u32], predicate: impl Fn(u32) -> bool) -> usize {
 
 impl<'a> Search<'a> {
     pub fn new(tries: &'a [Trie], variable_count: usize, context: &'a LocalContext) -> Self {
-        let list_members = |variable: usize| {
+        let list_members = |variable: usize| -> Vec<_> {
             let levels =
                 tries.iter().map(|trie| trie.variables.iter().position(|&other| other == variable));
             levels.enumerate().filter_map(|(index, level)| Some((index, level?))).collect()
         };
+        let create_intersection = |variable: usize| {
+            let mut members = list_members(variable);
+            members.retain(|&(trie, _)| {
+                variable > 2 && !tries[trie].variables.contains(&(variable - 1))
+            });
+            let is_useful = members.len() > 1 && members.len() < list_members(variable).len();
+            Intersection {
+                members: if is_useful { members } else { Vec::new() },
+                ..Intersection::default()
+            }
+        };
         Self {
             tries,
+            intersections: (0..variable_count).map(create_intersection).collect(),
             members: (0..variable_count).map(list_members).collect(),
             ranges: tries
                 .iter()
@@ -138,21 +171,15 @@ impl<'a> Search<'a> {
         }
         let mut members = std::mem::take(&mut self.members[variable]);
         members.sort_unstable_by_key(|&(trie, level)| self.ranges[trie][level].len());
-        for &(trie, level) in &members {
-            let start = self.ranges[trie][level].start;
-            self.ranges[trie][level + 1] = start..start;
-        }
         let (first_trie, first_level) = members[0];
-        let (ids, end) =
-            (&self.tries[first_trie].levels[first_level], self.ranges[first_trie][first_level].end);
-        while let Some(&id) = ids[..end].get(self.ranges[first_trie][first_level + 1].end) {
-            // Ids ascend, so each search starts where the last one ended.
-            let is_common = members.iter().all(|&(trie, level)| {
-                let ranges = &mut self.ranges[trie];
-                ranges[level + 1] =
-                    self.tries[trie].find_rows(level, ranges[level + 1].end..ranges[level].end, id);
-                !ranges[level + 1].is_empty()
-            });
+        if self.prepare_intersection(variable, self.ranges[first_trie][first_level].len()) {
+            let flow = self.bind_from_intersection(variable, &mut members, sink);
+            self.members[variable] = members;
+            return flow;
+        }
+        self.rewind_members(&members);
+        while let Some(id) = self.find_next_id(members[0]) {
+            let is_common = self.seek_members(&members, id);
             self.step_count += u64::from(variable > 1) * members.len() as u64;
             let is_sampled = || {
                 let row = self.ranges[first_trie][first_level + 1].start as u64;
@@ -164,6 +191,112 @@ impl<'a> Search<'a> {
         }
         self.members[variable] = members;
         Ok(Flow::Continue(()))
+    }
+
+    fn rewind_members(&mut self, members: &[(usize, usize)]) {
+        for &(trie, level) in members {
+            let start = self.ranges[trie][level].start;
+            self.ranges[trie][level + 1] = start..start;
+        }
+    }
+
+    #[inline]
+    fn find_next_id(&self, (trie, level): (usize, usize)) -> Option<u32> {
+        let ranges = &self.ranges[trie];
+        self.tries[trie].levels[level][..ranges[level].end].get(ranges[level + 1].end).copied()
+    }
+
+    /// Returns whether all `members` have `id`. Ids ascend, so each search starts where the last one ended.
+    #[inline]
+    fn seek_members(&mut self, members: &[(usize, usize)], id: u32) -> bool {
+        members.iter().all(|&(trie, level)| {
+            let ranges = &mut self.ranges[trie];
+            ranges[level + 1] =
+                self.tries[trie].find_rows(level, ranges[level + 1].end..ranges[level].end, id);
+            !ranges[level + 1].is_empty()
+        })
+    }
+
+    /// Returns whether the intersection of `variable` is filled. It is filled once the searches without it,
+    /// of which this one takes `step_count` steps, cost as much, so the bound on all steps still holds.
+    fn prepare_intersection(&mut self, variable: usize, step_count: usize) -> bool {
+        let Intersection { members, ranges, spent_step_count, .. } =
+            &mut self.intersections[variable];
+        let current_ranges = members.iter().map(|&(trie, level)| &self.ranges[trie][level]);
+        let Some(fill_step_count) = current_ranges.clone().map(Range::len).min() else {
+            return false;
+        };
+        if !current_ranges.clone().eq(&*ranges) {
+            ranges.clear();
+            ranges.extend(current_ranges.cloned());
+            *spent_step_count = Some(0);
+        }
+        let Some(spent_step_count) = spent_step_count else { return true };
+        *spent_step_count += step_count;
+        if *spent_step_count < fill_step_count {
+            return false;
+        }
+        let mut intersection = std::mem::take(&mut self.intersections[variable]);
+        let Intersection { members, ids, rows, positions, .. } = &mut intersection;
+        ids.drain(..).for_each(|id| positions[id as usize] = 0);
+        rows.clear();
+        // `ranges` has the order of `members`, so only a copy is sorted.
+        let mut sorted_members = members.clone();
+        sorted_members.sort_unstable_by_key(|&(trie, level)| self.ranges[trie][level].len());
+        self.rewind_members(members);
+        while let Some(id) = self.find_next_id(sorted_members[0]) {
+            if self.seek_members(&sorted_members, id) {
+                ids.push(id);
+                rows.extend(
+                    members.iter().map(|&(trie, level)| self.ranges[trie][level + 1].clone()),
+                );
+                positions.resize(positions.len().max(id as usize + 1), 0);
+                positions[id as usize] = ids.len() as u32;
+            }
+        }
+        self.step_count += (fill_step_count * members.len()) as u64;
+        self.intersections[variable] = Intersection { spent_step_count: None, ..intersection };
+        true
+    }
+
+    /// Binds `variable` to each id of its intersection that the other `members` have too.
+    fn bind_from_intersection(
+        &mut self,
+        variable: usize,
+        members: &mut [(usize, usize)],
+        sink: &mut TupleSink<'_>,
+    ) -> Result<Flow> {
+        let intersection = std::mem::take(&mut self.intersections[variable]);
+        let Intersection { members: fixed_members, ids, rows, positions, .. } = &intersection;
+        members.sort_by_key(|member| fixed_members.contains(member));
+        let members = &members[..members.len() - fixed_members.len()];
+        self.rewind_members(members);
+        let (first_trie, first_level) = members[0];
+        let first_ids = &self.tries[first_trie].levels[first_level];
+        let first_ids = &first_ids[self.ranges[first_trie][first_level].clone()];
+        let candidates = if first_ids.len() < SEARCH_COST * ids.len() { first_ids } else { ids };
+        self.step_count += candidates.len() as u64;
+        let (mut flow, mut previous_id) = (Flow::Continue(()), None);
+        for &id in candidates {
+            let position = positions.get(id as usize).map_or(0, |&position| position as usize);
+            if position == 0
+                || previous_id.replace(id) == Some(id)
+                || !self.seek_members(members, id)
+            {
+                continue;
+            }
+            for (&(trie, level), rows) in
+                fixed_members.iter().zip(&rows[(position - 1) * fixed_members.len()..])
+            {
+                self.ranges[trie][level + 1] = rows.clone();
+            }
+            flow = self.bind_variable(variable + 1, sink)?;
+            if flow.is_break() {
+                break;
+            }
+        }
+        self.intersections[variable] = intersection;
+        Ok(flow)
     }
 
     /// Adds each combination of the rows that match all variables.
