@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use anyhow::Result;
-use cutwise_topology::Topology;
-use cutwise_types::mix_bits;
+use cutwise_topology::{Graph, GraphChanges, Partitions, ShuffleDemand, Topology};
+use cutwise_types::{NodeId, NodeSet, mix_bits};
 use itertools::Itertools;
 
 use crate::dataset::{Generator, Row, Table};
@@ -185,6 +185,33 @@ fn generate_tables(topology: &Topology, seed: u64, row_count: usize) -> Tables {
     tables
 }
 
+/// Returns the real time that a rank takes for the trees between all nodes, and their busiest link's share.
+fn measure_trees(topology: &Topology) -> Option<(Duration, f64)> {
+    let (graph, senders) = (Graph::new(topology), &topology.list_nodes());
+    let (changes, partitions) =
+        (&GraphChanges::default(), &Partitions::choose_evenly(&graph, senders));
+    let start_time = std::time::Instant::now();
+    let trees = ShuffleDemand { changes, senders, partitions }.compute_trees(topology)?;
+    let link_rate =
+        topology.get_links().iter().map(|link| link.get_bytes_per_second()).fold(0.0, f64::max);
+    Some((start_time.elapsed(), trees.seconds_per_byte * link_rate))
+}
+
+/// Returns the rounds in which the narrowest cut between two consecutive tables of the path carries the
+/// entropy of their keys, plus the round trip to the farthest table.
+fn compute_path_bound(graph: &Graph, tables: &Tables, coordinator: NodeId) -> Option<f64> {
+    let find_home = |index| tables.get(&format!("path{index}"))?.keys().next().copied();
+    let homes = (0..PATH_TABLE_COUNT).map(find_home).collect::<Option<Vec<_>>>()?;
+    let key_count = group_rows(tables, "path0").len() as f64;
+    let byte_count = key_count * (std::f64::consts::E * 2f64.powi(32) / key_count).log2() / 8.0;
+    let pairs = homes.iter().tuple_windows().filter(|(first, second)| first != second);
+    let rates =
+        pairs.map(|(&first, &second)| graph.get_cut_capacity(first, &NodeSet::single(second)));
+    let seconds = byte_count / rates.fold(f64::INFINITY, f64::min);
+    let hop_count = graph.get_eccentricity(coordinator, &homes.into_iter().collect());
+    Some(seconds / graph.get_round_seconds() + 2.0 * hop_count as f64)
+}
+
 /// Runs the cases whose names contain one of `filters`, or all. A filter with `=` is a setting instead,
 /// and `real_links` replaces some links by cellular and satellite ones.
 pub async fn measure_shuffles(
@@ -203,10 +230,19 @@ pub async fn measure_shuffles(
     let cases = CASES.iter().filter(is_selected).collect_vec();
     let mut tables = generate_tables(topology, seed, row_count);
     tables.retain(|name, _| cases.iter().any(|case| case.sql.contains(name)));
+    let coordinator = Generator::new(topology, !seed).choose_node();
+    if let Some((duration, share)) = measure_trees(topology) {
+        println!(
+            "The trees take {duration:.1?}, and put 1/{:.0} of all bytes on one link.\n",
+            share.recip()
+        );
+    }
+    if let Some(bound) = compute_path_bound(&Graph::new(topology), &tables, coordinator) {
+        println!("The bound of pinned_path is {bound:.0} rounds.\n");
+    }
     let testbed = Testbed::start(topology, tables, seed).await?;
     add_jitter_and_loss(&testbed.cluster.network, topology, seed);
     tokio::time::sleep(BACKGROUND_WORK_TIME).await;
-    let coordinator = Generator::new(topology, !seed).choose_node();
     println!("| Query | Seconds | Rounds | Predicted | Bytes on the busiest link | On all links |");
     println!("| --- | --: | --: | --: | --: | --: |");
     for case in cases {

@@ -230,15 +230,33 @@ impl Planner<'_> {
                 .collect();
         };
         let create_broadcast = || {
-            self.omit_derived_columns(input, &[], |input| {
+            let broadcast = self.omit_derived_columns(input, &[], |input| {
                 self.create_broadcast(input, root, receivers)
-            })
+            });
+            (self.broadcast_before_projection(input, root, receivers))
+                .filter(|other| other.cost.get_score() < broadcast.cost.get_score())
+                .unwrap_or(broadcast)
         };
         vec![self.search.exchanges.get_or_create(
             input,
             Receivers::Each(receivers.clone()),
             create_broadcast,
         )]
+    }
+
+    /// If `input` projects the rows of a `Reduce`, lets those stream into the broadcast instead.
+    fn broadcast_before_projection(
+        &self,
+        input: &PlanAlternative,
+        root: NodeId,
+        receivers: &Rc<NodeSet>,
+    ) -> Option<Rc<PlanAlternative>> {
+        let (Plan::Project { .. }, [rows]) = (&input.operator, &input.inputs[..]) else {
+            return None;
+        };
+        find_streamable_reduce(rows)?;
+        let copies = self.create_broadcast(rows, root, receivers);
+        Some(Rc::new(self.derive_alternative(input.operator.clone(), &copies)))
     }
 
     fn create_broadcast(

@@ -65,7 +65,7 @@ const QUERIES: &[(&str, &str)] = &[
     ("ToOwner", "SELECT trim_scale(m), count(*), min(v) FROM f GROUP BY m"),
     ("ToNode", "SELECT id, m::text, row_number() OVER (PARTITION BY m ORDER BY v, id) FROM f"),
     (
-        "streamed (",
+        "streamed from",
         "SELECT f.m::text, count(*), sum(g.k) FROM f JOIN g ON f.k = nullif(g.v, 3) GROUP BY 1",
     ),
     (
@@ -75,6 +75,14 @@ const QUERIES: &[(&str, &str)] = &[
     (
         "ToHolders [k",
         "SELECT x.k, y.v, a, b FROM (SELECT k, v, count(*) a FROM f GROUP BY 1, 2) x FULL JOIN (SELECT k, v, sum(m) b FROM g GROUP BY 1, 2) y USING (k, v)",
+    ),
+    (
+        "rangebucket",
+        "SELECT f.id, f.m::text, count(g.id) FROM f LEFT JOIN g ON g.v > f.k AND g.v <= f.stop GROUP BY 1, 2",
+    ),
+    (
+        "rangebucket",
+        "SELECT id FROM f WHERE NOT EXISTS (SELECT FROM g WHERE g.v BETWEEN f.k AND f.stop)",
     ),
     ("Lookup", "SELECT f.id, p.m::text FROM f LEFT JOIN p ON f.m = p.m AND f.v < p.v"),
     (

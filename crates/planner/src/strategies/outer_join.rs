@@ -18,6 +18,7 @@ use crate::strategies::join_placement::{
 };
 use crate::strategies::key_filter::prepare_semijoin;
 use crate::strategies::partitioning::{Partitioner, join_in_partitions};
+use crate::strategies::period_join::join_by_periods;
 
 pub fn should_keep_in_place(planner: &Planner, input: &PlanAlternative) -> bool {
     planner.options.placement_search
@@ -46,7 +47,16 @@ pub fn join_at_right(
     if join.kind == JoinKind::Left || !join.kind.outputs_right_columns() && join.residual.is_some()
     {
         let keys = list_condition_keys(join, &left.profile);
-        alternatives.extend(keys.map(|keys| join_with_copies(planner, join, keys, left, right)));
+        if let Some(keys) = keys {
+            alternatives.extend(join_with_shuffled_copies(
+                planner,
+                join,
+                keys.clone(),
+                left,
+                right,
+            ));
+            alternatives.push(join_with_copies(planner, join, keys, left, right));
+        }
     }
     alternatives
 }
@@ -119,6 +129,36 @@ fn join_with_copies(
     let unmatched_rows = test_matches(planner, JoinKind::Anti, keys, left, &matches);
     profile.redistribute(right.profile.node_count);
     planner.unite_parts(vec![matches, unmatched_rows], profile, lineage)
+}
+
+/// As [`join_with_copies`], for left rows that are periods. A shuffle copies those to several nodes.
+fn join_with_shuffled_copies(
+    planner: &Planner,
+    join: &Join,
+    keys: Vec<JoinKey>,
+    left: &Rc<PlanAlternative>,
+    right: &Rc<PlanAlternative>,
+) -> Option<Rc<PlanAlternative>> {
+    if !join.keys.is_empty() || !has_large_message(planner, left) {
+        return None;
+    }
+    let (left, partitions) =
+        (&planner.share_rows(left), &planner.network.choose_partitions(&right.nodes));
+    let inner_join = Join { kind: JoinKind::Inner, ..swap_sides(join) };
+    let matches =
+        planner.share_rows(&join_by_periods(planner, &inner_join, [right, left], partitions)?);
+    let left_keys = Vec::from_iter(keys.iter().map(|key| key.left.clone()));
+    let (semijoin, key_set) = prepare_semijoin(planner, keys, &matches);
+    let kind = if join.kind == JoinKind::Left { JoinKind::Anti } else { join.kind };
+    let rows = planner.apply_join(
+        &Join { kind, ..semijoin },
+        &planner.shuffle_rows(left, &left_keys, partitions),
+        &planner.shuffle_rows(&key_set, &key_set.list_merge_keys(), partitions),
+    );
+    let mut profile = left.profile.join(&right.profile, join);
+    profile.redistribute(right.profile.node_count);
+    let parts = if join.kind == JoinKind::Left { vec![matches, rows] } else { vec![rows] };
+    Some(planner.unite_parts(parts, profile, left.lineage.wrapping_add(right.lineage)))
 }
 
 /// A full join is a left join, plus the right rows that an anti join finds.

@@ -236,9 +236,10 @@ impl<'a> BlockSearch<'a> {
             let needs_join = is_required && joins.is_empty();
             joins.extend(self.join_sets(atoms.difference(right), right, needs_join, sub_plans));
             self.planner.search.exchanges.clear();
-            joins.retain(|join| {
-                cycle_home.is_none() || join.alternative.get_only_node() == cycle_home
-            });
+            let is_at_home = |join: &SubPlan| join.alternative.get_only_node() == cycle_home;
+            if cycle_home.is_some() && joins.iter().any(is_at_home) {
+                joins.retain(is_at_home);
+            }
             joins = self.prune_sub_plans(joins);
         }
         joins.retain(|join| {
