@@ -267,7 +267,7 @@ impl<'a> QueryRun<'a> {
         let mut permit = permit.map_err(name_node)?;
         let hosts = self.hosts.clone();
         let attempt = match resumed_attempt {
-            Some(attempt) => self.resume_attempt(attempt, hosts),
+            Some(attempt) => PlannedAttempt { hosts, ..attempt },
             None => self.plan_attempt(catalog, hosts, mode, stale_index).await?,
         };
         self.check_export(&attempt.planned, mode)?;
@@ -295,8 +295,11 @@ impl<'a> QueryRun<'a> {
             return Err(refusal.clone().into());
         }
         record_wait(&self.steps, "identical statements", self.join_deadline.wait_for_burst()).await;
-        let prediction =
-            Prediction { shape: self.shape, seconds: attempt.planned.prediction.work_seconds };
+        let prediction = Prediction {
+            shape: self.shape,
+            seconds: attempt.planned.prediction.work_seconds,
+            group_key: self.compute_group_key(),
+        };
         let mesh = &self.node.mesh;
         let has_outage = || {
             let state = mesh.get_link_state();
@@ -305,6 +308,8 @@ impl<'a> QueryRun<'a> {
         };
         let admission = permit.admit_job(self.priority, prediction, has_started, has_outage);
         let cost = record_wait(&self.steps, "admission", admission).await.map_err(name_node)?;
+        // A wait may have outlasted the epochs.
+        let attempt = self.rename_indexes(attempt);
         self.attempt_count += 1;
         let planning_time = start_time.elapsed();
         self.latest_attempt = Some(attempt.clone());

@@ -1,5 +1,6 @@
 //! Plans one attempt of a query on the current mesh, fetching the metadata that it needs.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
@@ -104,13 +105,22 @@ impl QueryRun<'_> {
     }
 
     /// Names the latest epochs, because nodes keep only a few, and any epoch serves any snapshot.
-    pub(crate) fn resume_attempt(
-        &self,
-        attempt: PlannedAttempt,
-        hosts: ReplicaHosts,
-    ) -> PlannedAttempt {
+    pub(crate) fn rename_indexes(&self, attempt: PlannedAttempt) -> PlannedAttempt {
+        let is_current = |index: &NamedIndex| {
+            let publication = self.metadata.find_publication(index.definition.compute_id());
+            publication.is_some_and(|publication| publication.version == index.version)
+        };
+        if attempt.indexes.iter().all(is_current) {
+            return attempt;
+        }
         let indexes = self.name_indexes(&attempt.planned, &attempt.view).unwrap_or(attempt.indexes);
-        PlannedAttempt { hosts, indexes, ..attempt }
+        PlannedAttempt { indexes, ..attempt }
+    }
+
+    /// Returns `None` if the query will pin by itself.
+    pub(crate) fn compute_group_key(&self) -> Option<u64> {
+        let is_grouped = self.request.sharing_scope.is_some() && self.request.options.groups_jobs;
+        is_grouped.then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.homes))
     }
 
     /// A query that reads only this node's fragments must not wait for other nodes.

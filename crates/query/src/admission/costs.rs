@@ -21,6 +21,8 @@ const SMOOTHING_FACTOR: f64 = 0.5;
 pub(crate) struct Prediction {
     pub shape: u32,
     pub seconds: f64,
+    /// Queries with equal keys will share their pins if they start together.
+    pub group_key: Option<u64>,
 }
 
 impl Prediction {

@@ -69,8 +69,8 @@ struct Load {
     waiters: BTreeMap<u64, Waiter>,
     /// This node's admitted queries, and its ranks of other coordinators' jobs.
     jobs: BTreeMap<u64, JobWork>,
-    /// The admitted queries whose rank has not started. They count toward the pin window.
-    starting_queries: BTreeMap<Priority, Prediction>,
+    /// The admitted queries whose rank has not started.
+    starting_queries: BTreeMap<Priority, StartingQuery>,
     pin_window: PinWindow,
     /// The latest refusal of each share and cost.
     refusal_times: BTreeMap<(Share, CostClass), Instant>,
@@ -84,6 +84,12 @@ struct Waiter {
     prediction: Prediction,
     estimate: Estimate,
     admission: oneshot::Sender<()>,
+}
+
+struct StartingQuery {
+    prediction: Prediction,
+    /// Only the first query of a group counts toward the pin window.
+    has_pin_slot: bool,
 }
 
 struct JobWork {
@@ -260,23 +266,36 @@ impl Load {
     fn admit_waiters(&mut self) {
         let mut slot_counts = BTreeMap::new();
         for sequence in Vec::from_iter(self.waiters.keys().copied()) {
-            let Waiter { priority, estimate, .. } = self.waiters[&sequence];
+            let Waiter { priority, prediction, estimate, .. } = self.waiters[&sequence];
             let share = priority.get_share();
             let slot_count =
                 slot_counts.entry(share).or_insert_with(|| self.pin_window.draw_own_slots(share));
-            if *slot_count > 0 && self.has_capacity(share, estimate) {
-                *slot_count -= 1;
+            let needed_count = usize::from(!self.has_starting_group(share, prediction));
+            if *slot_count >= needed_count && self.has_capacity(share, estimate) {
+                *slot_count -= needed_count;
                 let waiter = self.waiters.remove(&sequence).expect("the key was listed");
                 self.start_query(sequence, waiter);
             }
         }
     }
 
+    fn has_starting_group(&self, share: Share, prediction: Prediction) -> bool {
+        let mut queries = self.starting_queries.iter().filter(|(_, query)| query.has_pin_slot);
+        prediction.group_key.is_some()
+            && queries.any(|(priority, query)| {
+                priority.get_share() == share && query.prediction.group_key == prediction.group_key
+            })
+    }
+
     fn start_query(&mut self, sequence: u64, waiter: Waiter) {
         let share = waiter.priority.get_share();
         self.add_job(sequence, share, waiter.estimate.seconds);
-        if self.starting_queries.insert(waiter.priority, waiter.prediction).is_none() {
-            self.pin_window.add_job(share, waiter.priority.get_coordinator());
+        self.end_start(waiter.priority);
+        let Waiter { priority, prediction, .. } = waiter;
+        let has_pin_slot = !self.has_starting_group(share, prediction);
+        self.starting_queries.insert(priority, StartingQuery { prediction, has_pin_slot });
+        if has_pin_slot {
+            self.pin_window.add_job(share, priority.get_coordinator());
         }
         // The receiver may be gone, and then its permit removes the job.
         waiter.admission.send(()).ok();
@@ -291,9 +310,11 @@ impl Load {
     }
 
     fn end_start(&mut self, priority: Priority) -> Option<Prediction> {
-        let prediction = self.starting_queries.remove(&priority)?;
-        self.pin_window.remove_job(priority.get_share());
-        Some(prediction)
+        let query = self.starting_queries.remove(&priority)?;
+        if query.has_pin_slot {
+            self.pin_window.remove_job(priority.get_share());
+        }
+        Some(query.prediction)
     }
 }
 

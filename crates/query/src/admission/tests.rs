@@ -5,8 +5,8 @@ use tokio::time::sleep;
 
 use super::*;
 
-const CHEAP: Prediction = Prediction { shape: 1, seconds: 0.009 };
-const HEAVY: Prediction = Prediction { shape: 2, seconds: 0.999 };
+const CHEAP: Prediction = Prediction { shape: 1, seconds: 0.009, group_key: None };
+const HEAVY: Prediction = Prediction { shape: 2, seconds: 0.999, group_key: None };
 
 struct Coordinator {
     admission: Arc<Admission>,
@@ -82,7 +82,8 @@ async fn a_role_that_fills_the_slots_leaves_another_role_its_part() {
 
 #[tokio::test(start_paused = true)]
 async fn a_measurement_replaces_a_prediction_that_is_too_high() {
-    let (coordinator, prediction) = (Coordinator::new(), Prediction { shape: 3, seconds: 1.0 });
+    let (coordinator, prediction) =
+        (Coordinator::new(), Prediction { shape: 3, seconds: 1.0, ..CHEAP });
     let _heavy_queries = coordinator.start_queries(18, HEAVY).await;
     let priority = coordinator.ids.assign_priority(1000, Share::new(SharePriority::Normal, 0));
     for expected_seconds in [1.0, 0.002] {
@@ -113,4 +114,28 @@ async fn a_query_outwaits_the_jobs_that_an_outage_has_slowed() {
     let (result, ()) =
         tokio::join!(permit.admit_job(priority, HEAVY, false, || true), finish_queries);
     result.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_slot_of_the_pin_window_admits_all_waiters_of_a_group() {
+    for (group_key, expected_count) in [(None, 1), (Some(7), 30)] {
+        let (coordinator, share) = (Coordinator::new(), Share::new(SharePriority::Normal, 0));
+        let assign_priority = || coordinator.ids.assign_priority(1000, share);
+        let start_pins = |_| {
+            let job = coordinator.ids.generate_id(assign_priority());
+            coordinator.admission.clone().record_rank(job, CostClass::NONE, true)
+        };
+        let mut ranks = Vec::from_iter((0..128).map(start_pins));
+        let admit_query = async |_| {
+            let mut permit = coordinator.admission.reserve_slot(share, false)?;
+            let prediction = Prediction { group_key, ..CHEAP };
+            permit.admit_job(assign_priority(), prediction, false, || false).await.map(|_| permit)
+        };
+        let end_pins = async {
+            sleep(Duration::from_millis(50)).await;
+            ranks.pop();
+        };
+        let (results, ()) = tokio::join!(join_all((0..30).map(admit_query)), end_pins);
+        assert_eq!(results.iter().flatten().count(), expected_count);
+    }
 }
