@@ -58,6 +58,8 @@ impl QueryRun<'_> {
         request.options.max_query_time += added_time - self.export.added_time;
         // The caches would hold copies of the result's rows.
         request.options.cache_mode = CacheMode::Off;
+        // The other members of a group would depend on a job that has a low priority and no time limit.
+        request.options.groups_jobs = false;
         let create_store =
             || executor.ranks.export_stores.create_store(request.origin.export_progress.clone());
         let store = Some(self.export.store.get_or_insert_with(create_store).clone());
