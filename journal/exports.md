@@ -36,3 +36,13 @@ The blocks have 59.2 MB, which four links need 63.6 s for at 93% payload.
 | --- | --- | --- |
 | Only ranks relay | Three nodes were killed and restarted, two of them neighbours of the coordinator. No byte was stored twice, but their ranks stayed on the replicas, so the export used one link of four and took 141 s | A path may pass a node without a rank, where the mesh has no other route between its two neighbours |
 | A window of 2 s on each link | At 100 kbit/s that is less than one block, so links idled between blocks: 1.42 times the time of the bytes at the nominal rate | At least two blocks: under 1.3 |
+
+## A full disk
+
+Two nodes shared a file system of 64 MiB. An export of 150 MB failed with `53100` on its sender, the space returned, and the next insert succeeded. A held cursor of 11 MiB was freed within 2.5 s
+when another file left 2 MiB; its next `FETCH` failed with `53100`, and inserts still succeeded.
+
+## A wrong answer that the forced exports found
+
+A later change fused a merging `Reduce` with the `Broadcast` of its rows. An export still saw a `Reduce` to the coordinator and pulled it, so no other rank got the rows. The logic tests, which run each
+query as an export too, showed 23 mismatches.

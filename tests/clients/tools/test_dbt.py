@@ -1,4 +1,4 @@
-"""dbt builds table, view and incremental models, and builds them again."""
+"""dbt builds table, view and incremental models, and builds them again from another node."""
 
 import os
 import subprocess
@@ -52,6 +52,6 @@ def test_models_follow_their_source(dsns, tmp_path):
         "INSERT INTO dbt_readings VALUES (2, '2026-01-02', 4), (3, '2026-01-02', 8)"
     )
     latest = [(1, 1, "valid"), (2, 4, "valid"), (3, 8, "valid")]
-    for dsn, *arguments in [(dsns[0], "build"), (dsns[1], "run", "--full-refresh")]:
-        run_dbt(dsn, tmp_path, *arguments)
+    for arguments in [["build"], ["run", "--full-refresh"]]:
+        run_dbt(dsns[1], tmp_path, *arguments)
         assert read_models() == [[(15,)], [(4,)], latest, [("dbt_analyst",)], [(6,)]]

@@ -2,7 +2,6 @@
     materialized="incremental",
     unique_key="meter_id",
     on_schema_change="sync_all_columns",
-    incremental_predicates=["cutwise_node = current_node()"],
 ) }}
 select meter_id, max(read_at) as read_at, last(kwh, read_at) as kwh, 'valid'::varchar(8) as status
 from dbt_readings
