@@ -34,7 +34,7 @@ The blocks have 59.2 MB, which four links need 63.6 s for at 93% payload.
 
 | First version | Result | Change |
 | --- | --- | --- |
-| Only ranks relay | Three nodes were killed and restarted, two of them neighbours of the coordinator. No byte was stored twice, but their ranks stayed on the replicas, so the export used one link of four and took 141 s | A path may pass a node without a rank, where the mesh has no other route between its two neighbours |
+| Only ranks relay | Three nodes were killed and restarted, two of them neighbours of the coordinator. No byte was stored twice, but their ranks stayed on the replicas, so the export used one link of four and took 141 s | A path may pass a node without a rank, where the mesh has no other route between its two neighbours: 83 s |
 | A window of 2 s on each link | At 100 kbit/s that is less than one block, so links idled between blocks: 1.42 times the time of the bytes at the nominal rate | At least two blocks: under 1.3 |
 
 ## A full disk
