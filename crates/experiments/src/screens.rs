@@ -131,6 +131,13 @@ fn list_link_counters(cluster: &TestCluster) -> Vec<[u64; 2]> {
     links.map(|link| [link.sent_bytes, link.sent_frames]).collect()
 }
 
+/// Returns `None` if the log of `node` no longer has the session's query.
+fn has_cached_plan(cluster: &TestCluster, node: NodeId, process_id: i32) -> Option<bool> {
+    let records = cluster.get_node(node)?.executor.list_queries();
+    let record = records.iter().find(|record| record.origin.process_id == process_id)?;
+    Some(record.planned.as_ref()?.explanation.as_ref()?.lines.last()?.starts_with("Reused"))
+}
+
 /// Prints one row. Takes at least `REFRESH_INTERVAL`.
 async fn run_arrivals(
     cluster: &TestCluster,
@@ -151,7 +158,8 @@ async fn run_arrivals(
             result => check_answer(query, &result?.rows.context("a query has no rows")?)?,
         }
         let latency = start_time.elapsed() - offset;
-        tracing::debug!(shape = query.shape, ?node, ?latency, "answered");
+        let is_cached = has_cached_plan(cluster, node, session.get_process_id());
+        tracing::debug!(shape = query.shape, ?node, ?latency, is_cached, "answered");
         anyhow::Ok(Some(latency))
     };
     let outcomes = try_join_all(arrivals.into_iter().map(time_query)).await?;

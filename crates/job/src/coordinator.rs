@@ -205,9 +205,11 @@ async fn coordinate_job(
     let may_join = matches!(pin_source, PinSource::NewRetained)
         && matches!(snapshot_access, SnapshotAccess::Current)
         && job.is_fenced
-        && !(pins_first || job.summarizes_rows || job.overlay.is_some());
+        && !(job.summarizes_rows || job.overlay.is_some());
     let root = match job.group.as_ref().filter(|_| may_join) {
-        Some(options) => join_group(node, id, &header, &ranks, options, payload, root).await?,
+        Some(options) => {
+            join_group(node, id, &header, &ranks, (options, pins_first), payload, root).await?
+        }
         None => Some(root),
     };
     // The carrier checks the leases of a group.

@@ -139,3 +139,28 @@ async fn every_member_is_answered_after_a_crash_at_any_time() {
         assert_ranks_end(&cluster).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_transfer_does_not_delay_the_other_members() {
+    let cluster = start_prepared_cluster().await;
+    let text = "INSERT INTO readings (level) SELECT i::bigint * i * i * i % 100000000000031 FROM generate_series(1, 40000) i";
+    cluster.run_sql(NodeId(NODE_COUNT - 1), text).await.unwrap();
+    cluster.run_sql(NodeId(0), "ANALYZE").await.unwrap();
+    run_joins(&cluster, 1, "SELECT 1").await;
+    sleep(Duration::from_secs(5)).await;
+    let text = "SELECT level, level * 7919 % 1000003 FROM readings";
+    let (_, (_, long_latency), latency) = tokio::join!(
+        biased;
+        run_joins(&cluster, 1, "SELECT 1"),
+        time_statement(&cluster, "SELECT 1", text),
+        async {
+            let run_count = async |number| {
+                let text = format!("SELECT count(*) FROM meters WHERE tariff > -1 - {number}");
+                time_statement(&cluster, "SELECT 1", &text).await.1
+            };
+            join_all((0..3).map(run_count)).await.into_iter().max().unwrap()
+        },
+    );
+    assert_eq!(count_grouped_jobs(&cluster), 4);
+    assert!(3 * latency < long_latency, "{latency:?} and {long_latency:?}");
+}

@@ -36,6 +36,7 @@ use crate::{CostClass, Failure, Fault, JobId, JobNode, JobResult, Program, Progr
 /// A group starts this long after the previous one for each rank that runs on the coordinator. So an
 /// idle node delays no job, and groups grow with the load.
 const INTERVAL_PER_RANK: Duration = Duration::from_millis(3);
+/// Bounds the interval, unless that is less than half of the time of recent pins.
 const MAX_INTERVAL: Duration = Duration::from_millis(120);
 /// Bounds the header, which each hop forwards whole.
 const MAX_MEMBER_COUNT: usize = 64;
@@ -98,6 +99,8 @@ struct Waiter {
 /// The jobs that have the same scope and ranks.
 struct Queue {
     scope: Digest,
+    /// See [`crate::coordinator::JobAttempt::pins_first`].
+    pins_first: bool,
     /// That of the job which created the queue.
     header: Header,
     ranks: NodeSet,
@@ -157,34 +160,36 @@ pub(crate) async fn join_group(
     job: JobId,
     header: &Header,
     ranks: &NodeSet,
-    options: &GroupOptions,
+    (options, pins_first): (&GroupOptions, bool),
     payload: Bytes,
     root: RootInput,
 ) -> JobResult<Option<RootInput>> {
     let (reply, receiver) = oneshot::channel();
     {
         let (mut queues, now) = (node.groups.queues.lock(), Instant::now());
+        let max_interval = MAX_INTERVAL.max(node.pin_time.get_average() / 2);
         queues.retain(|queue| {
             let queue = queue.lock();
-            !queue.waiters.is_empty() || now < queue.start_time + MAX_INTERVAL
+            !queue.waiters.is_empty() || now < queue.start_time + max_interval
         });
         let shared_queue = queues.iter().find(|queue| {
             let queue = queue.lock();
-            queue.scope == options.scope
+            (queue.scope, queue.pins_first) == (options.scope, pins_first)
                 && queue.ranks == *ranks
                 && queue.header.may_share_pins(header)
                 && queue.waiters.len() < MAX_MEMBER_COUNT
         });
         let Some(shared_queue) = shared_queue else {
             let (scope, header, ranks) = (options.scope, header.clone(), ranks.clone());
-            let queue = Queue { scope, header, ranks, start_time: now, waiters: Vec::new() };
+            let queue =
+                Queue { scope, pins_first, header, ranks, start_time: now, waiters: Vec::new() };
             queues.push(Arc::new(Mutex::new(queue)));
             return Ok(Some(root));
         };
         let mut queue = shared_queue.lock();
         if queue.waiters.is_empty() {
             let interval = INTERVAL_PER_RANK * node.registry.count_ranks() as u32;
-            let start_time = queue.start_time + interval.min(MAX_INTERVAL);
+            let start_time = queue.start_time + interval.min(max_interval);
             queue.start_time = start_time.max(now);
             if start_time <= now {
                 return Ok(Some(root));
@@ -200,7 +205,10 @@ pub(crate) async fn join_group(
 async fn start_group(node: Arc<JobNode>, queue: Arc<Mutex<Queue>>, start_time: Instant) {
     sleep_until(start_time).await;
     let mut waiters = std::mem::take(&mut queue.lock().waiters);
-    let ranks = queue.lock().ranks.clone();
+    let (ranks, pins_first) = {
+        let queue = queue.lock();
+        (queue.ranks.clone(), queue.pins_first)
+    };
     waiters.retain(|waiter| !waiter.reply.is_closed());
     if waiters.len() < 2 {
         waiters.into_iter().for_each(|waiter| drop(waiter.reply.send(Some(waiter.root))));
@@ -216,7 +224,7 @@ async fn start_group(node: Arc<JobNode>, queue: Arc<Mutex<Queue>>, start_time: I
     });
     let id = node.job_ids.generate_id(jobs[0].get_priority());
     let mut guard = AbortGuard::new(&node, id);
-    let result = coordinate_carrier(&node, id, carrier, &ranks, roots.collect()).await;
+    let result = coordinate_carrier(&node, id, carrier, &ranks, pins_first, roots.collect()).await;
     guard.record_result(&result);
     let failure = match result {
         Ok(()) => return,
@@ -272,10 +280,12 @@ async fn coordinate_carrier(
     id: JobId,
     carrier: Result<(Header, Program)>,
     ranks: &NodeSet,
+    pins_first: bool,
     roots: Vec<RootInput>,
 ) -> JobResult<()> {
     let ((header, bundle), (sender, program)) = (carrier?, oneshot::channel());
-    sender.send(node.programs.compress_program(&bundle, BUNDLE_SHAPE, ranks).await?).ok();
+    let payload = node.programs.compress_program(&bundle, BUNDLE_SHAPE, ranks).await?;
+    let mut unsent_bundle = Some((sender, payload));
     let mut member_events = Vec::from_iter(roots.iter().map(|root| root.events.clone()));
     let (events, mut root_events) = mpsc::unbounded_channel();
     let mut reported_failure = node.registry.coordinate_job(id);
@@ -290,6 +300,9 @@ async fn coordinate_carrier(
         Origin { root: Some(root), ..Origin::default() },
     );
     loop {
+        if let Some((sender, payload)) = unsent_bundle.take_if(|_| is_pinned || !pins_first) {
+            sender.send(payload).ok();
+        }
         tokio::select! {
             biased;
             failure = &mut reported_failure => return Err(failure.unwrap_or(Failure::DISCONNECTED)),
