@@ -1,6 +1,5 @@
 """Runs the load of the blackout scenario, and follows "Return from a blackout" in docs/recovery.md."""
 
-import os
 import subprocess
 import time
 from collections.abc import Callable
@@ -35,7 +34,7 @@ class BlackoutRecorder(Recorder):
     ) -> None:
         """Without a `binary`, no operator acts."""
         super().__init__(endpoints.dsns, start_time, output)
-        self.ca_path = endpoints.ca_path
+        self.endpoints = endpoints
         self.binary = binary
         self.return_time = find_return_time(faults)
         self.lost_nodes = find_lost_nodes(faults)
@@ -51,15 +50,10 @@ class BlackoutRecorder(Recorder):
             start=self.get_time(),
         )
         # The subcommands do not accept all of libpq's keepalive options.
-        dsn = " ".join(
-            option
-            for option in self.dsns[node].split()
-            if not option.startswith("keepalives")
-        )
         try:
             result = subprocess.run(
-                [self.binary, *arguments, "--ca-file", self.ca_path],
-                env=os.environ | {"CUTWISE_DSN": dsn},
+                [self.binary, *arguments],
+                env=self.endpoints.build_environment(node),
                 capture_output=True,
                 text=True,
                 timeout=RETURN_SECONDS,

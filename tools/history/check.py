@@ -20,6 +20,7 @@ from faults import BLACKOUT_SCENARIOS, SCENARIOS, read_faults, read_graph
 from handover import check_handovers
 from history import SUCCESS, read_history
 from liveness import LivenessChecker
+from restore_point_safety import check_restore_points, count_successes
 from safety import SafetyChecker
 
 MAX_EXAMPLE_COUNT = 10
@@ -82,6 +83,9 @@ def main() -> None:
         violations += [*check_diagnostics(history, faults), *blackout.check_procedure()]
         timing_violations += [*blackout.check_return(), *blackout.check_redundancy()]
         print(*blackout.format_summaries(), sep="\n")
+    elif arguments.scenario == "restore_points":
+        violations += check_restore_points(history)
+        print("Snapshots:", count_successes(history))
     elif arguments.scenario == "partition":
         violations += check_diagnostics(history, faults)
         timing_violations += check_handovers(history, faults)

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import ssl
 from contextlib import closing
 from http.client import HTTPException, HTTPSConnection
@@ -34,6 +35,14 @@ class Endpoints:
                 f"host={host} port={sql_port} password={self.password} {CONNECTION_OPTIONS}"
             )
             self.http_addresses[node["id"]] = host, http_port
+
+    def build_environment(self, node: str) -> dict[str, str]:
+        """Returns the variables that connect a subcommand, which lacks libpq's options for keepalives."""
+        options = self.dsns[node].split()
+        dsn = " ".join(
+            option for option in options if not option.startswith("keepalives")
+        )
+        return os.environ | {"CUTWISE_DSN": dsn, "PGSSLROOTCERT": str(self.ca_path)}
 
     def fetch_metrics(self, node: str, role: str, password: str) -> tuple[str, str]:
         """Returns an operation status, which for a refusal is the HTTP status, and the body."""

@@ -14,6 +14,7 @@ SCENARIOS = [
     "partition",
     "analytics",
     "distributed",
+    "restore_points",
 ]
 
 PROCESS_KINDS = ["kill", "pause", "empty_disk", "older_disk"]

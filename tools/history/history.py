@@ -106,6 +106,8 @@ class Query(Operation):
     is_burst: bool = False
     # Whether the query reads only those of `homes` that `cutwise.nodes` lists as readable.
     is_readable_only: bool = False
+    # The transaction or restore point whose snapshot it reads. An answer has the times of that snapshot.
+    snapshot_name: str = ""
 
     def list_read_homes(self) -> list[str]:
         if self.is_readable_only:

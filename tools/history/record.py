@@ -13,6 +13,7 @@ from faults import BLACKOUT_SCENARIOS, SCENARIOS, read_faults, read_graph
 from lifecycle_recorder import LifecycleRecorder
 from partition_recorder import PartitionRecorder
 from recorder import Recorder
+from restore_point_recorder import RestorePointRecorder
 
 SQL_RECORDERS: dict[
     str, type[PartitionRecorder | AnalyticsRecorder | DistributedRecorder]
@@ -55,7 +56,7 @@ def main() -> None:
         "--binary",
         type=Path,
         default="cutwise",
-        help="the program whose subcommands the blackout scenario runs",
+        help="the program whose subcommands the scenarios blackout and restore_points run",
     )
     arguments = parser.parse_args()
     if arguments.scenario != "churn" and arguments.faults is None:
@@ -65,6 +66,10 @@ def main() -> None:
     with gzip.open(arguments.output, "wt", compresslevel=3) as output:
         if arguments.scenario == "churn":
             recorder = Recorder(endpoints.dsns, arguments.start_time, output)
+        elif arguments.scenario == "restore_points":
+            recorder = RestorePointRecorder(
+                endpoints, arguments.start_time, output, arguments.binary
+            )
         elif arguments.scenario in BLACKOUT_SCENARIOS:
             recorder = BlackoutRecorder(
                 endpoints,

@@ -280,6 +280,8 @@ def main() -> None:
         ("analytics", True): partial(schedule.add_directed_faults, "power_loss"),
         ("distributed", False): schedule.add_frequent_process_faults,
         ("distributed", True): schedule.add_machine_churn_faults,
+        ("restore_points", False): schedule.add_frequent_process_faults,
+        ("restore_points", True): schedule.add_machine_churn_faults,
         ("partition", True): schedule.add_long_partitions,
     }
     if arguments.overlapping_faults:
