@@ -19,6 +19,8 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use crate::connection_string::ConnectionString;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// With the default of two hours, a command would wait that long for a node that has lost power.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct ConnectionArguments {
@@ -84,6 +86,9 @@ pub async fn open_connection(
     }
     if ca_file.is_some() {
         config.ssl_mode(SslMode::Require);
+    }
+    if config.get_keepalives_idle() == Config::new().get_keepalives_idle() {
+        config.keepalives_idle(KEEPALIVE_INTERVAL).keepalives_interval(KEEPALIVE_INTERVAL);
     }
     let tls_config = build_tls_config(ca_file, parsed.revocation_file.as_deref())?;
     let connecting = config.connect(MakeRustlsConnect::new(tls_config));

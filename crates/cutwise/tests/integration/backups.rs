@@ -109,6 +109,24 @@ fn new_cluster_gets_the_schema_the_roles_and_the_rows_of_a_restore_point() {
 }
 
 #[test]
+fn backup_continues_after_one_of_its_tables_is_dropped() {
+    let workspace = Workspace::new();
+    let cluster = start_loaded_cluster(&workspace);
+    let node = &cluster.nodes[0];
+    let output = std::thread::scope(|scope| {
+        let backup = scope.spawn(|| run_transfer(&workspace, "backup", node, &["backups"]));
+        let pieces_path = workspace.get_path("backups/pieces");
+        while !backup.is_finished() && fs::read_dir(&pieces_path).map_or(0, Iterator::count) == 0 {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+        node.run_sql("DROP TABLE tariffs").unwrap();
+        backup.join().unwrap().unwrap()
+    });
+    assert!(output.contains("readings: 300983 rows"), "{output}");
+    assert_eq!(node.run_sql("SELECT count(*) FROM cutwise.restore_points").unwrap(), "0");
+}
+
+#[test]
 fn later_backups_fetch_only_new_rows_and_each_restores_by_itself() {
     let workspace = Workspace::new();
     let cluster = start_loaded_cluster(&workspace);

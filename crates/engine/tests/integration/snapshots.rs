@@ -1,5 +1,6 @@
 //! `REPEATABLE READ` transactions and restore points.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -178,6 +179,77 @@ async fn restore_points_are_created_listed_read_and_dropped() {
          0: SELECT pg_drop_restore_point('It''s 1') => 42704",
     )
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn documented_procedure_brings_back_deleted_rows_and_keeps_later_ones() {
+    let manual = include_str!("../../../../docs/snapshots.md");
+    let blocks = manual.split_once("## Undo a DELETE").unwrap().1.split("```sql\n").skip(1).take(2);
+    let blocks = Vec::from_iter(blocks.map(|block| block.split_once("```").unwrap().0));
+    for (key, copy_count) in [("", 2), (", PRIMARY KEY (meter_id, read_at)", 1)] {
+        let schema = format!(
+            "CREATE TABLE readings (meter_id BIGINT, read_at TIMESTAMP, energy_kwh NUMERIC(9, 3){key})"
+        );
+        let cluster = TestCluster::start(build_ring(), &schema, 1).await.unwrap();
+        for node in (0..4).flat_map(|node| [node].repeat(copy_count)) {
+            let text = format!(
+                "INSERT INTO readings SELECT i * 4 + {node}, '2024-01-01', i / 8.0 FROM generate_series(0, 2999) i"
+            );
+            execute_sql(&cluster, node, &text).await;
+        }
+        let rows = "SELECT cutwise_node, * FROM readings";
+        let old_rows = format!("{rows} WHERE energy_kwh >= 0 AND meter_id <> 5 ORDER BY 1, 2");
+        let expected = run_sql(&cluster, 0, &old_rows).await;
+        execute_sql(&cluster, 1, "SELECT pg_create_restore_point('last_night')").await;
+        let outcome = run_sql(&cluster, 0, "DELETE FROM readings WHERE meter_id < 5000").await;
+        assert_eq!(outcome, format!("DELETE {}", 5000 * copy_count));
+        let later_rows = "INSERT INTO readings VALUES (5, '2024-01-01', -1), (9, '2024-01-02', -2)";
+        execute_sql(&cluster, 1, later_rows).await;
+        sleep(120 * SECOND).await;
+        restart_nodes(&cluster, &[2], true).await;
+        sleep(60 * SECOND).await;
+        for block in &blocks {
+            execute_sql(&cluster, 3, block).await;
+        }
+        assert_eq!(run_sql(&cluster, 0, &old_rows).await, expected);
+        let counts = "SELECT count(*) FILTER (WHERE energy_kwh < 0), count(*) FILTER (WHERE meter_id = 5) FROM readings";
+        let expected_counts = if key.is_empty() { "[2|3]" } else { "[2|1]" };
+        assert_eq!(run_sql(&cluster, 0, counts).await, expected_counts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshots_have_all_or_nothing_of_a_write_to_several_homes() {
+    let cluster = TestCluster::start(build_ring(), SCHEMA, 1).await.unwrap();
+    for node in 0..4 {
+        execute_sql(&cluster, node, "INSERT INTO meters VALUES (0, 0)").await;
+    }
+    let versions = "SELECT count(*), count(DISTINCT region) FROM meters";
+    let write_rows = async {
+        for round in 0..60 {
+            execute_sql(&cluster, round % 4, "UPDATE meters SET region = region + 1").await;
+        }
+    };
+    let take_snapshots = async {
+        for round in 0..24 {
+            let text = format!("SELECT pg_create_restore_point('point{round}')");
+            execute_sql(&cluster, round % 4, &text).await;
+            let text = format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {versions}");
+            assert_eq!(run_sql(&cluster, round % 4, &text).await, "[4|1]");
+            sleep(Duration::from_millis(round.into())).await;
+        }
+    };
+    tokio::join!(biased; write_rows, take_snapshots);
+    restart_nodes(&cluster, &[0, 1, 2, 3], false).await;
+    let mut values = BTreeSet::new();
+    for round in 0..24 {
+        let snapshot = format!("SET TRANSACTION SNAPSHOT 'point{round}'");
+        assert_eq!(run_sql(&cluster, 0, &format!("{snapshot}; {versions}")).await, "[4|1]");
+        values.insert(
+            run_sql(&cluster, 0, &format!("{snapshot}; SELECT min(region) FROM meters")).await,
+        );
+    }
+    assert!(values.len() > 10, "the writes did not overlap the snapshots: {values:?}");
 }
 
 #[tokio::test(start_paused = true)]

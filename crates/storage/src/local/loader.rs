@@ -36,7 +36,11 @@ pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) ->
         (read_version_files(disk, home)?, list_segment_ids(&records));
     segment_ids.extend(version_files.iter().flat_map(|file| list_segment_ids(file.get_records())));
     let segment_names = load_segments(state, disk, home, &segment_ids)?;
-    version_files.into_iter().try_for_each(|file| file.restore_version(state))?;
+    for file in version_files {
+        if let Err(error) = file.restore_version(state) {
+            tracing::warn!(%error, "a restore point will be fetched from another copy");
+        }
+    }
     // The files may have been restored without a sync. A disk that cannot sync is still readable.
     if !is_seed && let Err(error) = segment_names.iter().try_for_each(|name| disk.sync_file(name)) {
         tracing::warn!(%error, "cannot sync a segment");

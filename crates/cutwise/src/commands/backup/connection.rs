@@ -1,13 +1,15 @@
 //! Connections that repeat their work after faults.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::try_join_all;
 use tokio_postgres::Client;
 
-use crate::client::{ConnectionArguments, format_error};
+use crate::client::{ConnectionArguments, format_error, open_connection};
 
 /// Lifts the limits of the role, and yields the links and cores to every other query.
 pub const BACKGROUND_SETTINGS: &str = "SET cutwise.priority = 'low'; SET cutwise.max_query_time = 0; \
@@ -35,6 +37,14 @@ fn is_transient(error: &anyhow::Error) -> bool {
         TRANSIENT_STATES.contains(&report.code().code())
             || report.message().contains("node shutdown")
     })
+}
+
+/// Thousands of queries may report the same replica.
+fn print_new_notice(notice: &str) {
+    static PRINTED_NOTICES: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    if PRINTED_NOTICES.lock().unwrap_or_else(PoisonError::into_inner).insert(notice.to_owned()) {
+        eprintln!("{notice}");
+    }
 }
 
 impl<'a> RetryingClient<'a> {
@@ -68,7 +78,9 @@ impl<'a> RetryingClient<'a> {
         let client = match self.client.take() {
             Some(client) => client,
             None => {
-                let client = self.arguments.connect_globally().await?;
+                let ConnectionArguments { dsn, ca_file } = self.arguments;
+                let client = open_connection(dsn, ca_file.as_deref(), print_new_notice).await?;
+                client.batch_execute("SET cutwise.scope = 'global'").await?;
                 client.batch_execute(&self.setup_sql).await?;
                 client
             }

@@ -27,6 +27,7 @@ use crate::process::watch_termination_signals;
 /// Outlasts the first backup of a large grid. The restore point is dropped as soon as the backup ends.
 const RESTORE_POINT_LIFETIME: &str = "30 days";
 const DEFAULT_JOB_COUNT: u8 = 8;
+const MAX_ATTEMPT_COUNT: usize = 5;
 const MAX_QUERY_ROW_COUNT: u64 = CHUNK_ID_COUNT as u64;
 const MAX_QUERY_CHUNK_COUNT: usize = 16;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
@@ -65,10 +66,29 @@ struct TableBackup<'a> {
     expected_chunks: BTreeMap<ChunkKey, (RowSummary, i64)>,
 }
 
+/// Whether DDL has removed a table, or changed the meaning of its rows, since the restore point.
+fn is_outdated_schema(error: &anyhow::Error) -> bool {
+    let mut states =
+        error.chain().filter_map(|cause| cause.downcast_ref::<tokio_postgres::Error>()?.code());
+    states.any(|state| [SqlState::UNDEFINED_TABLE, SqlState::SNAPSHOT_TOO_OLD].contains(state))
+}
+
 pub async fn save_grid(arguments: &BackupArguments) -> Result<()> {
-    let path = arguments.path.display();
     // A wrong address or password is reported at once.
     drop(arguments.connection.connect().await?);
+    for _ in 1..MAX_ATTEMPT_COUNT {
+        match attempt_backup(arguments).await {
+            Err(error) if arguments.restore_point.is_none() && is_outdated_schema(&error) => {
+                eprintln!("continuing at a new restore point after: {}", format_error(&error))
+            }
+            result => return result,
+        }
+    }
+    attempt_backup(arguments).await
+}
+
+async fn attempt_backup(arguments: &BackupArguments) -> Result<()> {
+    let path = arguments.path.display();
     let directory =
         BackupDirectory::open_for_writing(&arguments.path).with_context(|| path.to_string())?;
     let tables = directory.read_reusable_tables()?;
