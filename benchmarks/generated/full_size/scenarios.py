@@ -341,7 +341,11 @@ class ScenarioRunner:
             is_finite=False,
         ):
             back_office.run_steps(
-                self.cluster, self.grid, output_path, self.arguments.only
+                self.cluster,
+                self.grid,
+                output_path,
+                self.arguments.only,
+                self.arguments.binary,
             )
         measurements = read_measurements(output_path)
         writes = [item for item in measurements if "row_count" in item.query]

@@ -27,6 +27,7 @@ class StepContext:
     grid: Grid
     step_name: str
     output_path: Path
+    binary: Path
 
     def connect_to_control_centre(self) -> psycopg.Connection:
         return self.cluster.connect_to_node(
@@ -58,13 +59,17 @@ def time_statement(
 
 
 def run_steps(
-    cluster: Cluster, grid: Grid, output_path: Path, selected_names: list[str] | None
+    cluster: Cluster,
+    grid: Grid,
+    output_path: Path,
+    selected_names: list[str] | None,
+    binary: Path,
 ) -> None:
     """Runs all steps if `selected_names` has none of STEP_NAMES."""
     for name in [
         name for name in STEP_NAMES if name in (selected_names or [])
     ] or STEP_NAMES:
-        context = StepContext(cluster, grid, name, output_path)
+        context = StepContext(cluster, grid, name, output_path, binary)
         start_time = time.monotonic()
         try:
             importlib.import_module(f"{__name__}.{name}").run_step(context)
