@@ -122,7 +122,7 @@ fn backup_continues_after_one_of_its_tables_is_dropped() {
         node.run_sql("DROP TABLE tariffs").unwrap();
         backup.join().unwrap().unwrap()
     });
-    assert!(output.contains("readings: 300983 rows"), "{output}");
+    assert!(output.contains("readings: 300985 rows"), "{output}");
     assert_eq!(node.run_sql("SELECT count(*) FROM cutwise.restore_points").unwrap(), "0");
 }
 

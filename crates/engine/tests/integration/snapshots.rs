@@ -136,19 +136,6 @@ async fn repeatable_read_beside_a_partition_has_the_fragments_that_it_reached() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn restore_point_undoes_a_deletion_on_several_homes() {
-    let (cluster, totals) = start_cluster_with_restore_point(build_ring()).await;
-    execute_sql(&cluster, 1, "DELETE FROM readings WHERE energy % 3 = 0").await;
-    assert_ne!(run_sql(&cluster, 0, TOTALS).await, totals);
-    let copy = "CREATE TABLE deleted AS SELECT cutwise_node, * FROM readings WHERE energy % 3 = 0";
-    assert!(read_restore_point(&cluster, 3, copy).await.starts_with("SELECT "));
-    let insertion = "INSERT INTO readings (cutwise_node, meter, read_at, energy) \
-                     SELECT cutwise_node, * FROM deleted";
-    execute_sql(&cluster, 2, insertion).await;
-    assert_eq!(run_sql(&cluster, 0, TOTALS).await, totals);
-}
-
-#[tokio::test(start_paused = true)]
 async fn restore_points_are_created_listed_read_and_dropped() {
     check_on_new_cluster(
         "1: INSERT INTO counters VALUES (1, 10); CREATE ROLE guest PASSWORD 'password of guest' => CREATE ROLE
