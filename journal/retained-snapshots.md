@@ -34,6 +34,9 @@ The options in ordinary type were rejected on paper, and not built.
 | `TABLE cutwise.restore_points` | 0.067 s |
 | `pg_drop_restore_point` | 0.18 s |
 
+In one run of the manual's procedure through `psql`, a grid-wide `DELETE` of 2,694,912 readings took 1.5 s, copying them from the restore point 9.3 s, and inserting them 1.1 s. The sums of the table
+were then those of the restore point and one later row. After that scattered deletion, the restore point took 100 MB on all disks together.
+
 The first statement pays for a job of its own, which pins every table. It cannot pin for the transaction itself, because its plan may leave out homes and tables that a later statement reads.
 
 ## What failed
@@ -42,8 +45,9 @@ The first statement pays for a job of its own, which pins every table. It cannot
 | --- | --- | --- |
 | A statement that started again after concurrent DDL reset its transaction, and so read the current rows | Review | The retry keeps the snapshot |
 | A node behind a partition answered `42704` for a restore point that it had not heard of | Seed 11 of `simulate --schedule snapshots` | `57P03`, unless its catalog is confirmed |
+| The manual's second block also dropped the copy. Sent as one query, it was a transaction with DDL and writes to other nodes, which is refused | The test that runs the manual's blocks | A separate `DROP TABLE` |
 
-After that, 150 seeds passed with 900 faults and 18,420 checked answers.
+150 seeds of that schedule pass with 900 faults and 18,420 checked answers.
 
 ## Open
 
