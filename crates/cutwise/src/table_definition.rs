@@ -8,7 +8,8 @@ pub async fn fetch_columns(client: &Client, table: &str) -> Result<Vec<ColumnSch
     // Fails for an unknown table, and makes the node fetch one that was just created elsewhere.
     client.prepare(&format!("SELECT 1 FROM {}", quote_identifier(table))).await?;
     let query = "SELECT attname, atttypid::bigint, atttypmod, attnotnull FROM pg_catalog.pg_attribute \
-        JOIN pg_catalog.pg_class ON attrelid = oid WHERE relname = $1 AND relkind = 'r' ORDER BY attnum";
+        JOIN pg_catalog.pg_class ON attrelid = oid WHERE relname = $1 AND relkind = 'r' \
+        AND NOT attisdropped ORDER BY attnum";
     let rows = client.query(query, &[&table]).await?;
     ensure!(!rows.is_empty(), "\"{table}\" is not a table");
     let convert_row = |row: &Row| {
