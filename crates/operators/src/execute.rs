@@ -14,7 +14,7 @@ use crate::aggregate::{
     Aggregation, Aggregator, create_count_filter, stream_aggregate, stream_first_groups,
 };
 use crate::collector::collect_rows;
-use crate::join::{reduce_periods, stream_cyclic_join, stream_join};
+use crate::join::{reduce_history, stream_cyclic_join, stream_join};
 use crate::relation::get_column_ids;
 use crate::runtime_filter::{KeySelection, RuntimeFilter, find_source_column, translate_filters};
 use crate::scan::ScanPipeline;
@@ -163,6 +163,9 @@ fn run_operator(
         return pipeline.stream(context, filters, sink);
     }
     if matches!(inputs, [Input::Plan(_)]) {
+        if let Some((plan, context)) = reduce_history(plan, context)? {
+            return run_operator(&plan, &list_inputs(&plan), &context, filters, sink);
+        }
         if let Some((window, selection)) = Selection::find_window(plan) {
             return stream_window(
                 window,
@@ -174,9 +177,6 @@ fn run_operator(
         }
         if let Some(plan) = drop_unread_columns(plan) {
             return run_operator(&plan, &list_inputs(&plan), context, filters, sink);
-        }
-        if let Some((plan, context)) = reduce_periods(plan, context)? {
-            return run_operator(&plan, &list_inputs(&plan), &context, filters, sink);
         }
     }
     match plan {

@@ -4,20 +4,22 @@
 //! exist one chunk at a time. A join without keys is the case of one key that all rows share.
 //! If the smaller input is too large, both are partitioned by hash, and each pair is joined.
 
+mod as_of;
 mod band;
 mod batch_search;
 mod cyclic;
 mod estimate;
+mod key_ranges;
 mod nearest;
 mod ordered_probe;
 mod payload;
-mod periods;
 mod probe;
 mod range_index;
 mod residual;
 mod table;
 mod time_limit;
 
+pub(crate) use as_of::reduce_history;
 use cutwise_algebra::{Join, JoinKey, JoinKind, Ranking};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Batch, Result};
@@ -26,7 +28,6 @@ pub(crate) use estimate::estimate_row_count;
 use estimate::estimate_row_counts;
 pub(crate) use nearest::{select_nearest, stream_nearest};
 pub(crate) use ordered_probe::find_join_source;
-pub(crate) use periods::reduce_periods;
 use probe::Prober;
 use table::JoinTable;
 use time_limit::LimitedProbe;
@@ -168,6 +169,9 @@ impl<'a> HashJoin<'a> {
             return probe_input.stream_batches(context, &probe_filters, sink);
         }
 
+        let restricted_context =
+            self.restrict_probe_scan(probe_side, probe_input, &build_rows, &build_keys)?;
+        let context = restricted_context.as_ref().unwrap_or(context);
         if build_side == Side::Right && tests_membership(join, &build_keys) {
             let prober = Prober::new(join, build_side, &build_rows, columns, context);
             let mut members = ValueSet::new(build_keys.columns[0].clone());
@@ -188,8 +192,16 @@ impl<'a> HashJoin<'a> {
             && (join.kind.outputs_right_columns() || join.residual.is_some())
         {
             let (side, input, filters) = (probe_side, probe_input, &probe_filters);
-            return LimitedProbe { hash_join: self, side, input, filters, table, prober, ranges }
-                .probe_rows(max_time, sink);
+            return LimitedProbe {
+                hash_join: HashJoin { context, ..self },
+                side,
+                input,
+                filters,
+                table,
+                prober,
+                ranges,
+            }
+            .probe_rows(max_time, sink);
         }
         try_continue!(probe_input.stream(context, &probe_filters, &mut |chunk| {
             let key_ids = table.find_key_ids(&self.evaluate_keys(probe_side, &chunk)?, &join.keys);

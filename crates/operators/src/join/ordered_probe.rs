@@ -4,6 +4,7 @@ use cutwise_algebra::{Join, JoinKind};
 use cutwise_expression::ColumnId;
 use cutwise_types::Batch;
 
+use super::key_ranges::searches_few_ranges;
 use super::probe::Prober;
 use super::{
     HashJoin, JoinTable, MIN_FILTER_SIZE_RATIO, Side, estimate_row_count, tests_membership,
@@ -37,7 +38,9 @@ pub(crate) fn find_join_source<'a>(
     let build_count = estimate_row_count(Input::Plan(build_plan), false, context);
     let is_small = build_count
         <= (summary.row_count / MIN_FILTER_SIZE_RATIO).min(limits.table_key_count as u64);
-    (is_small || limits.min_ordered_row_count == 0).then_some(())?;
+    let is_faster =
+        is_small && !searches_few_ranges(join, probe_side, probe_plan, build_count, context);
+    (is_faster || limits.min_ordered_row_count == 0).then_some(())?;
     Some(Source::new(time_index, summary, move |filters| {
         let hash_join = HashJoin { join, columns: &columns, context, depth: 0, nearest: None };
         let [build_filters, mut probe_filters] = [build_side, probe_side]

@@ -17,12 +17,12 @@ use super::key_encoder::FIRST_ENCODED_COLUMN;
 use super::ordered_scan::{Block, BlockSource};
 use super::{KeyIds, ROW_ID_COLUMN, ScanPipeline, list_columns};
 use crate::LocalContext;
-use crate::ordered::{Attempt, Interruption, StateMemory};
+use crate::ordered::{Attempt, Interruption, StateMemory, require};
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{KeySelection, RuntimeFilter};
 
 /// The memory for the search of one key.
-const KEY_STATE_BYTES: usize = 32;
+const KEY_STATE_BYTES: usize = 96;
 
 pub(crate) struct Probes {
     /// Has no NULL.
@@ -30,17 +30,24 @@ pub(crate) struct Probes {
     pub times: Vec<i64>,
     /// Whether the nearest later rows are needed instead of the nearest earlier ones.
     pub looks_ahead: bool,
+    /// How many of the nearest distinct times are needed.
+    pub time_count: usize,
+    /// Whether a row with a NULL time may be needed, which abandons the search.
+    pub reads_null_times: bool,
 }
 
 /// All times are mirrored if the probes look ahead.
 #[derive(Default)]
 struct Search {
-    /// For each key id, the time of its earliest probe so far, and that of the latest row before it.
+    time_count: usize,
+    /// For each key id, the time of its earliest probe so far, and the least time that this may need.
     times: Vec<(i64, i64)>,
+    /// For each key id, the latest times before that probe's, in descending order.
+    latest_times: Vec<Vec<i64>>,
     is_pending: Rc<RefCell<Vec<bool>>>,
     pending_count: usize,
-    /// Each time that was a key's nearest, with that key.
-    nearest_times: BinaryHeap<(i64, usize)>,
+    /// Each least time that a key has had, with that key.
+    least_times: BinaryHeap<(i64, usize)>,
 }
 
 impl ScanPipeline<'_> {
@@ -52,7 +59,7 @@ impl ScanPipeline<'_> {
     }
 
     /// Returns some of the output. For each probe, that has all rows of its key at its time, and all
-    /// at the nearest other time.
+    /// at the nearest other times.
     pub fn select_nearest_rows<'c>(
         &self,
         [key_index, time_index]: [usize; 2],
@@ -68,12 +75,34 @@ impl ScanPipeline<'_> {
         let ids =
             KeyIds::new(key_count + probes.times.len(), context).ok_or(Interruption::Abandoned)?;
         let mirror = -i64::from(probes.looks_ahead);
-        let probe_ids = ids.map_values(&probes.keys).into_iter().map(|id| id as usize);
-        let mut probes =
-            Vec::from_iter(probes.times.iter().map(|time| time ^ mirror).zip(probe_ids));
+        let extents = self.find_extents(
+            [key_index, time_index].map(|index| &self.outputs[index].1),
+            &probes.keys,
+            context,
+        )?;
+        let extents =
+            extents.unwrap_or_else(|| vec![Some([i64::MIN, i64::MAX]); probes.times.len()]);
+        let mut search = Search { time_count: probes.time_count, ..Search::default() };
+        let (reads_null_times, key_bytes) =
+            (probes.reads_null_times, KEY_STATE_BYTES + 16 * probes.time_count);
+        // Each has the time from which its key is pending, its own time, its key's least time, and its key.
+        let mut probes = Vec::from_iter(
+            ids.map_values(&probes.keys).into_iter().zip(&probes.times).zip(extents).filter_map(
+                |((id, time), extent)| {
+                    let [first, last] = extent?.map(|time| time ^ mirror);
+                    let (time, min_time) = (time ^ mirror, first.min(last));
+                    (time >= min_time).then_some((
+                        time.min(first.max(last)),
+                        time,
+                        min_time,
+                        id as usize,
+                    ))
+                },
+            ),
+        );
         probes.sort_unstable();
-        let mut search = Search::default();
         search.times.resize(ids.count_ids(), (i64::MAX, i64::MIN));
+        search.latest_times.resize(ids.count_ids(), Vec::new());
         // The last entry is for the keys without a probe.
         search.is_pending.borrow_mut().resize(ids.count_ids() + 1, false);
 
@@ -94,6 +123,7 @@ impl ScanPipeline<'_> {
             (first.min(last), first.max(last))
         };
         let mut blocks = source.list_blocks(time)?;
+        require(!reads_null_times || blocks.iter().all(|block| block.null_count == 0))?;
         blocks.sort_by_key(|block| Reverse(get_bounds(block).1));
         source.filters.push(search.create_filter());
 
@@ -101,8 +131,8 @@ impl ScanPipeline<'_> {
             (StateMemory::new(context), Vec::new(), 0, 0);
         for block in blocks {
             let (min_time, max_time) = get_bounds(&block);
-            while let Some((time, id)) = probes.pop_if(|probe| probe.0 >= min_time) {
-                search.add_probe(id, time);
+            while let Some((_, time, least_time, id)) = probes.pop_if(|probe| probe.0 >= min_time) {
+                search.add_probe(id, time, least_time);
             }
             search.finish_keys(max_time);
             if search.pending_count == 0 {
@@ -118,7 +148,7 @@ impl ScanPipeline<'_> {
                 (row_count + rows.row_count, byte_count + rows.estimate_bytes());
             memory.reserve_state(
                 row_count.max(ids.count_ids()),
-                byte_count + KEY_STATE_BYTES * ids.count_ids(),
+                byte_count + key_bytes * search.times.len(),
             )?;
             chunks.push(rows);
         }
@@ -142,16 +172,18 @@ impl Search {
     }
 
     /// No earlier probe was added before.
-    fn add_probe(&mut self, id: usize, time: i64) {
-        self.times[id] = (time, i64::MIN);
+    fn add_probe(&mut self, id: usize, time: i64, least_time: i64) {
+        self.times[id] = (time, least_time);
+        self.latest_times[id].clear();
+        self.least_times.push((least_time, id));
         self.pending_count +=
             usize::from(!std::mem::replace(&mut self.is_pending.borrow_mut()[id], true));
     }
 
-    /// Ends the search for each key whose nearest row is after `max_time`.
+    /// Ends the search for each key whose least time is after `max_time`.
     fn finish_keys(&mut self, max_time: i64) {
-        while let Some(&(time, id)) = self.nearest_times.peek().filter(|entry| entry.0 > max_time) {
-            self.nearest_times.pop();
+        while let Some(&(time, id)) = self.least_times.peek().filter(|entry| entry.0 > max_time) {
+            self.least_times.pop();
             if self.times[id].1 == time {
                 self.pending_count -=
                     usize::from(std::mem::take(&mut self.is_pending.borrow_mut()[id]));
@@ -170,10 +202,17 @@ impl Search {
             Some((id, time.as_integer()? ^ mirror))
         }));
         for &(id, time) in entries.iter().flatten() {
-            let (probe_time, nearest_time) = &mut self.times[id];
-            if *nearest_time < time && time < *probe_time {
-                *nearest_time = time;
-                self.nearest_times.push((time, id));
+            let ((probe_time, least_time), latest_times) =
+                (&mut self.times[id], &mut self.latest_times[id]);
+            if (*least_time..*probe_time).contains(&time)
+                && let Err(index) = latest_times.binary_search_by(|other| time.cmp(other))
+            {
+                latest_times.insert(index, time);
+                latest_times.truncate(self.time_count);
+                if let Some(&time) = latest_times.get(self.time_count - 1) {
+                    *least_time = time;
+                    self.least_times.push((time, id));
+                }
             }
         }
         find_set_indexes(&map_slice(&entries, |entry| {

@@ -34,7 +34,7 @@ pub(super) struct Block {
     part_index: usize,
     index: usize,
     row_count: usize,
-    null_count: usize,
+    pub null_count: usize,
 }
 
 impl<'a> ScanPipeline<'a> {

@@ -71,7 +71,7 @@ pub(crate) fn aggregate_pipeline(
     })
 }
 
-fn aggregate_scan(
+pub(super) fn aggregate_scan(
     scan: &PartScan<'_>,
     aggregation: &Aggregation,
     is_optional: bool,

@@ -752,3 +752,104 @@ fn an_as_of_join_keeps_every_row_that_its_consumer_reads() {
         assert!(run_plan(&plan, &context) == expected, "seed {seed}: differs:\n{plan}");
     }
 }
+
+/// Returns a context in which table 1 has a few rows like those of table 0.
+fn create_probed_history(generator: &mut Generator, seed: u64) -> LocalContext {
+    let (row_count, part_length) =
+        if seed.is_multiple_of(25) { (14_000, 9000) } else { (240, 5 + seed as usize % 40) };
+    let mut context = create_context();
+    context.tables.insert(TableId(0), generator.generate_snapshot(row_count, part_length));
+    let mut rows = generator.generate_rows(row_count);
+    rows.shuffle(&mut generator.rng);
+    let rows =
+        PartRows::Memory(Batch::from_rows(COLUMN_TYPES.len(), &rows[..1 + seed as usize % 9]));
+    let parts = vec![Part { first_row_id: 0, rows, deleted: None }];
+    context.tables.insert(TableId(1), Arc::new(TableSnapshot { parts }));
+    context
+}
+
+#[test]
+fn searches_by_key_and_time_match_a_join_of_all_rows() {
+    use Function::{Coalesce, Greater, GreaterOrEqual, IsNull, Less, LessOrEqual};
+    for seed in 0..400 {
+        let mut generator = Generator::new(seed);
+        let mut context = create_probed_history(&mut generator, seed);
+        let [history, probes] = [0, 1].map(|table| generator.generate_scan(table));
+        let (columns, probe_columns) = (list_columns(&history), list_columns(&probes));
+        let (key_index, bound) = (generator.rng.random_range(1..3), probe_columns[0].clone());
+        let default = Expr::literal(
+            Value::Integer(generator.choose_item(&[i64::MIN, 0, i64::MAX])),
+            DataType::Timestamp,
+        );
+        let time = match generator.rng.random() {
+            true => Expr::call(Coalesce, vec![columns[0].clone(), default], DataType::Timestamp),
+            false if seed % 2 == 0 => generator.generate_bucket(columns[0].clone()),
+            false => columns[0].clone(),
+        };
+        let [upper, lower] = [([Less, LessOrEqual], 2), ([Greater, GreaterOrEqual], -3)].map(
+            |(comparisons, shift)| {
+                Expr::predicate(
+                    generator.choose_item(&comparisons),
+                    vec![time.clone(), shift_time(bound.clone(), shift)],
+                )
+            },
+        );
+        let residual = match seed % 8 {
+            0 => Expr::join_disjuncts([
+                Expr::predicate(IsNull, vec![time.clone()]),
+                Expr::join_conjuncts([upper, lower]),
+            ]),
+            1 | 5 => upper,
+            3 | 7 => lower,
+            _ => Expr::join_conjuncts([upper, lower]),
+        };
+        let key = JoinKey {
+            left: columns[key_index].clone(),
+            right: probe_columns[key_index].clone(),
+            nulls_equal: generator.rng.random(),
+        };
+        let kind = if seed % 2 == 0 {
+            generator.choose_item(&[JoinKind::Inner, JoinKind::Semi, JoinKind::Anti])
+        } else {
+            JoinKind::Inner
+        };
+        let mut plan = history.join(kind, probes, vec![key], Some(residual));
+        if seed % 2 == 1 {
+            let partition_by = generator
+                .choose_item(&[&probe_columns[..2], &probe_columns[..0], &columns[1..2]])
+                .to_vec();
+            let is_descending = (seed % 4 == 1) == generator.rng.random_bool(0.9);
+            let order_by = vec![SortKey { is_descending, ..SortKey::ascending(time) }];
+            let (id, function) = (
+                generator.allocator.allocate_id(),
+                generator.choose_item(&[WindowFunction::Rank, WindowFunction::DenseRank]),
+            );
+            let window = Window {
+                input: plan,
+                partition_by,
+                order_by,
+                tie_breakers: Vec::new(),
+                calls: vec![(id, WindowCall::rank_rows(function))],
+            };
+            let operands = vec![
+                Expr::column(id, DataType::BigInt),
+                Expr::bigint(generator.rng.random_range(1..6)),
+            ];
+            plan = Plan::Window(Box::new(window)).filter(Expr::predicate(LessOrEqual, operands));
+        }
+        let (expected, limits) = (run_plan(&plan, &context), context.resources.limits);
+        let forced_limits = limits.force_fusion(1 << 16);
+        for limits in [
+            forced_limits,
+            forced_limits.force_time_order(usize::MAX),
+            forced_limits.force_spilling(20).force_time_order(30),
+        ] {
+            (context.resources.limits, context.resources.spill_storage) =
+                (limits, MemoryStorage::create(usize::MAX));
+            assert!(
+                run_plan(&plan, &context) == expected,
+                "seed {seed}: differs with {limits:?}:\n{plan}"
+            );
+        }
+    }
+}

@@ -90,7 +90,11 @@ pub(super) fn divide_buckets(
 }
 
 /// Whether [`aggregate_summaries`] would read a summary.
-fn has_usable_summary(scan: &PartScan<'_>, aggregation: &Aggregation, parts: &[Part]) -> bool {
+pub(super) fn has_usable_summary(
+    scan: &PartScan<'_>,
+    aggregation: &Aggregation,
+    parts: &[Part],
+) -> bool {
     let (partial_aggregation, _) = split_aggregation(aggregation);
     parts.iter().any(|part| RollupScan::plan(scan, &partial_aggregation, part).is_some())
 }

@@ -142,6 +142,22 @@ impl<'a> KeyedRows<'a> {
         send_to_other_holders(self.planner, rows, key, &receiver.rows, sources, share)
     }
 
+    /// Returns the rows for a reader that joins them with the summaries of shared keys, on a bound of `time`.
+    /// Returns `None` unless they come from a scan, which then reads only the blocks near those bounds.
+    fn search_shared_rows(&self, time: &Expr) -> Option<Rc<PlanAlternative>> {
+        let (mut rows, columns) = (&self.rows, [self.key.as_column()?, time.as_column()?]);
+        while let (Plan::Filter { .. } | Plan::Project { .. }, [input]) =
+            (&rows.operator, &rows.inputs[..])
+        {
+            rows = input;
+        }
+        let is_stored = matches!(rows.operator, Plan::Scan(_))
+            && columns.iter().all(|&id| rows.profile.find_column(id).is_some());
+        let share = estimate_shared_share(self.planner, &self.source, &self.source)
+            .filter(|_| is_stored)?;
+        Some(self.restrict_estimates(share))
+    }
+
     /// Returns the rows whose `keys` are in `summaries`, for several readers.
     fn hold_shared_rows(
         &self,

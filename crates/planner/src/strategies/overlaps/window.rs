@@ -212,7 +212,13 @@ fn find_halo(
     let ranges = rows.send_summaries(keys, edge_calls.to_vec(), rows)?;
     let [first_time, last_time] =
         <[Expr; 2]>::try_from(list_columns(&ranges).split_off(keys.len())).ok()?;
-    let shared_rows = rows.hold_shared_rows(keys, &ranges)?;
+    let has_carries = reach.carried_calls.iter().any(|calls| !calls.is_empty());
+    let shared_rows =
+        match keys.len() == 1 && !has_carries && order_key.expr.get_type().is_datetime() {
+            true => rows.search_shared_rows(&order_key.expr),
+            false => None,
+        };
+    let shared_rows = shared_rows.or_else(|| rows.hold_shared_rows(keys, &ranges))?;
     // Each side yields the time of the farthest row that the holder reads, which widens its range.
     let mut wide_ranges = vec![ranges.clone()];
     for (is_later, row_count) in [false, true].into_iter().zip(reach.row_counts) {

@@ -1,68 +1,151 @@
 //! Speeds up the as-of join of a few rows with a long history.
 //!
-//! Such a join is written with *periods*: a window gives each row of the history the time of its
-//! neighbour, and the join asks for the period that contains a probe's time. Only the rows at that time
-//! and the nearest ones on one side can match. The window and the join run unchanged on those.
+//! Only the rows at a probe's time and the nearest ones on one side can matter, and the plan runs unchanged
+//! on those. The join has one of two forms:
+//!
+//! - With *periods*, a window gives each row of the history the time of its neighbour, and the join asks for
+//!   the period that contains a probe's time.
+//! - Otherwise the join has one bound, and a limited rank or an extremum reads only the nearest matches.
 
 use std::sync::Arc;
 
-use cutwise_algebra::{Join, JoinKind, Plan, RangeCondition, RelationId, WindowFunction};
+use cutwise_algebra::{Join, JoinKind, Plan, RangeCondition, Ranking, RelationId, WindowFunction};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Batch, ColumnData, Result, Value};
 
 use super::{Side, estimate_row_count};
 use crate::ordered::{Attempt, Interruption, StateMemory, collect_state, require};
 use crate::relation::{evaluate_all, find_non_null_rows};
-use crate::scan::{Probes, ScanPipeline};
+use crate::scan::{Probes, ScanPipeline, remove_default};
 use crate::stream::Input;
 use crate::window::find_filtered_window;
 use crate::{LocalContext, Relation};
 
 /// With more probes, a window over all rows is as fast.
 const MIN_ROWS_PER_PROBE: u64 = 64;
+const MAX_RANK_LIMIT: u64 = 1 << 10;
 /// Plans number their relations from zero, and stages from the greatest id.
 const FIRST_RELATION_ID: u32 = 1 << 30;
 
-struct PeriodJoin<'a> {
+struct AsOfJoin<'a> {
     history_side: Side,
-    /// The key and the time in the window's input.
+    /// The key and the time in the history, below its window if it has periods.
     columns: [ColumnId; 2],
     /// The same of a probe.
     probe_exprs: [&'a Expr; 2],
+    nulls_equal: bool,
     looks_ahead: bool,
+    /// How many of the nearest times matter, unless the history has periods.
+    rank_limit: Option<usize>,
+    reads_null_times: bool,
 }
 
 /// Returns an equivalent of `consumer`, an operator with one input, that reads fewer rows, and its context.
-pub(crate) fn reduce_periods(
+pub(crate) fn reduce_history(
     consumer: &Plan,
     context: &LocalContext,
 ) -> Result<Option<(Plan, LocalContext)>> {
-    let (Plan::Aggregate(_) | Plan::Project { .. }, [Plan::Join(join)]) =
-        (consumer, &consumer.list_children()[..])
-    else {
-        return Ok(None);
-    };
-    let find_periods = |side| PeriodJoin::find(join, side, consumer.list_expressions());
-    let Some(periods) = [Side::Left, Side::Right].into_iter().find_map(find_periods) else {
-        return Ok(None);
-    };
+    let Some(as_of) = AsOfJoin::find(consumer) else { return Ok(None) };
     let (mut plan, mut new_context) = (consumer.clone(), context.clone());
-    let mut inputs = plan.list_children_mut().remove(0).list_children_mut();
-    let history = inputs.remove(periods.history_side as usize);
-    match periods.replace_inputs(history, inputs.remove(0), context, &mut new_context) {
+    let mut inputs =
+        find_first(&mut plan, |plan| matches!(plan, Plan::Join(_))).list_children_mut();
+    let history = inputs.remove(as_of.history_side as usize);
+    match as_of.replace_inputs(history, inputs.remove(0), context, &mut new_context) {
         Ok(()) => Ok(Some((plan, new_context))),
         Err(Interruption::Abandoned) => Ok(None),
         Err(Interruption::Failed(error)) => Err(error),
     }
 }
 
-impl<'a> PeriodJoin<'a> {
+/// Follows the first inputs of `plan` to an operator that `is_found`.
+fn find_first(mut plan: &mut Plan, is_found: fn(&Plan) -> bool) -> &mut Plan {
+    while !is_found(plan) {
+        plan = plan.list_children_mut().remove(0);
+    }
+    plan
+}
+
+/// Returns the probe's key that `join` equates with `key`, and whether NULLs are equal.
+fn find_probe_key<'a>(join: &'a Join, history_side: Side, key: &Expr) -> Option<(&'a Expr, bool)> {
+    let pairs =
+        history_side.list_keys(&join.keys).zip(history_side.get_opposite().list_keys(&join.keys));
+    let ((_, probe_key), pair) = pairs.zip(&join.keys).find(|((own, other), _)| {
+        let types = [key.get_type(), other.get_type()];
+        *own == key
+            && (types.iter().all(|data_type| data_type.is_integer())
+                || types[0].is_text() && types[0] == types[1])
+    })?;
+    Some((probe_key, pair.nulls_equal))
+}
+
+fn is_time(expr: &Expr) -> bool {
+    expr.get_type().is_integer() || expr.get_type().is_datetime()
+}
+
+impl<'a> AsOfJoin<'a> {
+    fn find(consumer: &'a Plan) -> Option<Self> {
+        let (input, ranking) = match consumer {
+            Plan::Project { input, .. } => (&**input, None),
+            Plan::Aggregate(aggregate) => (&aggregate.input, Ranking::from_aggregate(aggregate)),
+            Plan::Filter { input, predicate } => {
+                let Plan::Window(window) = &**input else { return None };
+                let (limit, _) =
+                    window.find_rank_limit(predicate).filter(|_| window.calls.len() == 1)?;
+                let (partition_by, key) =
+                    (window.partition_by.clone(), window.order_by.first()?.clone());
+                (&window.input, Some(Ranking { partition_by, key, row_count: limit.max(1) as u64 }))
+            }
+            _ => return None,
+        };
+        let Plan::Join(join) = input else { return None };
+        [Side::Left, Side::Right].into_iter().filter(|side| !side.is_preserved(join.kind)).find_map(
+            |side| {
+                let reads_join = !matches!(consumer, Plan::Filter { .. });
+                let periods =
+                    reads_join.then(|| Self::from_periods(join, side, consumer.list_expressions()));
+                periods.flatten().or_else(|| Self::from_ranking(join, side, ranking.as_ref()?))
+            },
+        )
+    }
+
+    /// The first rows of a partition are among the nearest matches of its probes.
+    fn from_ranking(join: &'a Join, history_side: Side, ranking: &Ranking) -> Option<Self> {
+        let history_columns = [&join.left, &join.right][history_side as usize].get_column_ids();
+        let is_history_column = |id| history_columns.contains(&id);
+        let bound = RangeCondition::match_conjunct(join.residual.as_ref()?, &is_history_column)?;
+        let key = history_side.list_keys(&join.keys).next().filter(|_| join.keys.len() == 1)?;
+        let (probe_key, nulls_equal) = find_probe_key(join, history_side, key)?;
+        let time = remove_default(bound.value);
+        let is_valid = bound.rejects_nulls()
+            && (bound.value, bound.is_upper_bound)
+                == (&ranking.key.expr, ranking.key.is_descending)
+            && is_time(time)
+            && time.get_type() == bound.bound.get_type()
+            && ranking.row_count <= MAX_RANK_LIMIT
+            && ranking
+                .partition_by
+                .iter()
+                .all(|expr| expr == key || expr.references_only(&|id| !is_history_column(id)));
+        is_valid.then_some(Self {
+            history_side,
+            columns: [key.as_column()?, time.as_column()?],
+            probe_exprs: [probe_key, bound.bound],
+            nulls_equal,
+            looks_ahead: !bound.is_upper_bound,
+            rank_limit: Some(ranking.row_count as usize),
+            reads_null_times: time != bound.value,
+        })
+    }
+
     /// `readers` are the expressions that read the output of `join`. The neighbour's time changes, so
     /// only its comparison with the probe's time may read it.
-    fn find(join: &'a Join, history_side: Side, mut readers: Vec<&'a Expr>) -> Option<Self> {
+    fn from_periods(
+        join: &'a Join,
+        history_side: Side,
+        mut readers: Vec<&'a Expr>,
+    ) -> Option<Self> {
         let history = [&join.left, &join.right][history_side as usize];
-        let window = find_filtered_window(history, &mut readers)
-            .filter(|_| !history_side.is_preserved(join.kind))?;
+        let window = find_filtered_window(history, &mut readers)?;
         let ([key], [order, ..], [(neighbour, call)]) =
             (&window.partition_by[..], &window.order_by[..], &window.calls[..])
         else {
@@ -76,11 +159,7 @@ impl<'a> PeriodJoin<'a> {
                 .iter()
                 .zip(&defaults)
                 .all(|(argument, default)| argument.as_literal() == Some(default));
-        let [key_type, time_type] = [key, time].map(Expr::get_type);
-        (is_neighbour
-            && (key_type.is_integer() || key_type.is_text())
-            && (time_type.is_integer() || time_type.is_datetime()))
-        .then_some(())?;
+        (is_neighbour && is_time(time)).then_some(())?;
         let looks_ahead = (call.function == WindowFunction::Lag) != order.is_descending;
 
         let history_columns = history.get_column_ids();
@@ -91,22 +170,14 @@ impl<'a> PeriodJoin<'a> {
             end.value.as_column() == Some(*neighbour)
                 && end.is_upper_bound == looks_ahead
                 && end.accepts_null
-                && end.bound.get_type() == time_type
+                && end.bound.get_type() == time.get_type()
         })?;
         conditions.iter().find(|start| {
             (start.value, start.bound) == (time, end.bound)
                 && start.is_upper_bound != looks_ahead
                 && start.rejects_nulls()
         })?;
-        let pairs = history_side
-            .list_keys(&join.keys)
-            .zip(history_side.get_opposite().list_keys(&join.keys));
-        let ((_, probe_key), _) = pairs.zip(&join.keys).find(|((own, other), pair)| {
-            *own == key
-                && !pair.nulls_equal
-                && (other.get_type() == key_type
-                    || other.get_type().is_integer() && key_type.is_integer())
-        })?;
+        let (probe_key, nulls_equal) = find_probe_key(join, history_side, key)?;
         let conjuncts = residual.clone().split_conjuncts();
         let other_conjuncts = conjuncts.iter().filter(|&conjunct| conjunct != end.conjunct);
         let mut readers = readers
@@ -119,6 +190,9 @@ impl<'a> PeriodJoin<'a> {
             history_side,
             columns: [key.as_column()?, time.as_column()?],
             probe_exprs: [probe_key, end.bound],
+            nulls_equal,
+            rank_limit: None,
+            reads_null_times: false,
             looks_ahead,
         })
     }
@@ -131,19 +205,22 @@ impl<'a> PeriodJoin<'a> {
         context: &LocalContext,
         new_context: &mut LocalContext,
     ) -> Attempt<()> {
-        while !matches!(history, Plan::Window(_)) {
-            history = history.list_children_mut().remove(0);
+        if self.rank_limit.is_none() {
+            history = find_first(history, |plan| matches!(plan, Plan::Window(_)))
+                .list_children_mut()
+                .remove(0);
         }
+        let rows_per_probe = MIN_ROWS_PER_PROBE * self.rank_limit.unwrap_or(1) as u64;
         let min_row_count = match context.resources.limits.min_ordered_row_count as u64 {
             0 => 0,
-            count => count.max(MIN_ROWS_PER_PROBE.saturating_mul(estimate_row_count(
+            count => count.max(rows_per_probe.saturating_mul(estimate_row_count(
                 Input::Plan(probe_plan),
                 true,
                 context,
             ))),
         };
         let mut scans = Vec::new();
-        list_scans(history.list_children_mut().remove(0), self.columns, context, &mut scans);
+        list_scans(history, self.columns, context, &mut scans);
         scans.retain(|(scan, _)| {
             estimate_row_count(Input::Plan(scan), true, context) >= min_row_count
         });
@@ -163,6 +240,7 @@ impl<'a> PeriodJoin<'a> {
     fn list_probes(&self, columns: &[ColumnId], rows: &Batch) -> Attempt<Probes> {
         let mut values =
             evaluate_all(self.probe_exprs, columns, rows).map_err(|_| Interruption::Abandoned)?;
+        require(!self.nulls_equal || values.columns[0].nulls.is_none())?;
         if let Some(rows) = find_non_null_rows(&values.columns) {
             values = values.take(&rows);
         }
@@ -170,7 +248,13 @@ impl<'a> PeriodJoin<'a> {
             ColumnData::Integer(times) => times.clone(),
             _ => require(values.is_empty()).map(|()| Vec::new())?,
         };
-        Ok(Probes { keys: values.columns.swap_remove(0), times, looks_ahead: self.looks_ahead })
+        Ok(Probes {
+            keys: values.columns.swap_remove(0),
+            times,
+            looks_ahead: self.looks_ahead,
+            time_count: self.rank_limit.unwrap_or(1),
+            reads_null_times: self.reads_null_times,
+        })
     }
 }
 
