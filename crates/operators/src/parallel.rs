@@ -16,6 +16,7 @@ use crate::aggregate::{Aggregation, Aggregator, create_partial_call, is_percenti
 use crate::execute::stream_unprofiled;
 use crate::scan::{ScanPipeline, list_range_predicates};
 use crate::stream::{Flow, Sink};
+use crate::window::has_ordered_input;
 use crate::{LocalContext, Reservation};
 
 /// More slices than threads even out their different speeds. Slices that have the same groups would each
@@ -180,13 +181,13 @@ impl Slicer<'_> {
     }
 
     /// Divides the partitions by a hash. A limited rank may read only the first rows of a scan, so ranks
-    /// are not divided.
+    /// are not divided. Neither are offsets in time order, which cost less than the rows that each slice reads.
     fn slice_window(self, window: &Window) -> Option<Vec<Slice>> {
-        use WindowFunction::{DenseRank, Rank, RowNumber};
-        if window
-            .calls
-            .iter()
-            .any(|(_, call)| matches!(call.function, RowNumber | Rank | DenseRank))
+        use WindowFunction::{DenseRank, Lag, Lead, Rank, RowNumber};
+        let mut functions = window.calls.iter().map(|(_, call)| &call.function);
+        if functions.clone().any(|function| matches!(function, RowNumber | Rank | DenseRank))
+            || functions.all(|function| matches!(function, Lag | Lead))
+                && has_ordered_input(window, self.context)
         {
             return None;
         }

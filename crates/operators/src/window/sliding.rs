@@ -127,7 +127,7 @@ fn sum_floats(floats: &[f64], frames: &RowRanges, nulls: &[bool]) -> Option<Colu
 pub(super) fn build_exact_floats(multiples: Vec<i128>, unit: i32, nulls: Vec<bool>) -> Column {
     let values = multiples.into_iter().zip(&nulls).map(|(multiple, is_null)| match is_null {
         true => Value::Null,
-        false => Value::ExactFloat(ExactFloat::new(multiple.into(), unit)),
+        false => Value::ExactFloat(ExactFloat::from_small(multiple, unit)),
     });
     Column::new(ColumnData::Generic(values.collect()), Some(nulls))
 }
