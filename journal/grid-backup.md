@@ -29,6 +29,8 @@ The commands are SQL clients. They inherit the priorities, the replica reads, th
 
 The `restore_points` scenario of [tools/history](../tools/history/README.md) took four backups under writes and seven faults. Each restore equalled its restore point row for row.
 
+On the 24 nodes, a backup of 854,824 rows took 17 s beside five `kill -9`, and two restores 11 s beside three each. Each time one hit the connected node. The count and the sum of the row hashes of each home were right afterwards.
+
 ## What failed
 
 `cutwise_row_hash` first returned NULL for a row with a NULL, as other functions do, so such rows were missing from the digests. The command's own digest of the fetched rows differed, and it refused the backup.

@@ -52,3 +52,4 @@ The first statement pays for a job of its own, which pins every table. It cannot
 ## Open
 
 A copy keeps a transaction's version for up to 90 s after the transaction, since a release would be one more message to each host. Many short transactions beside deletions therefore hold old segments that long.
+On the 24 nodes, 1,761 transactions in 40 s beside as many inserts raised the largest node's memory from 17 to 63 MiB, about 27 kB each. Nothing limits their number but their rate.
