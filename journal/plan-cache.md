@@ -24,3 +24,10 @@ The planner reads literals for more than estimates: the limit of a rank, the off
 | Row counts of tables and filtered scans | Within 30%. The factor 2 of the shape feedback would make ranks report excess sizes |
 | Holder indexes and slices | The search's reads are recorded and repeated. An expiry time was rejected: all shapes of a screen would expire in one refresh |
 | Links and hosts | Not in the key. The nodes of each operator stay, each tree is repaired, and the control tree is built again. A shuffle names links, and is planned again |
+
+## Measurements
+
+On the grid of [job-groups.md](job-groups.md#measurements), every panel of the second and third refresh on 100 nodes had a cached plan.
+
+On 640 nodes, binding and planning the 40 shapes without the cache takes 289 ms of one core: 3.5 ms in the median, and at most 45 ms. Five joins take half of it. A first refresh still pays that, and more for a join
+that has a sizing pass. A narrower search under load, with a later full one in the background, would halve it, and was not built.

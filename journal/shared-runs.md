@@ -23,13 +23,13 @@ The simulation's schedule `shared-runs` finds the planted fault `late-join`, in 
 | --- | --- |
 | The design above | 50 screens of ten panels on 24 processes: none refused instead of 73%, at a median of 0.45 s. They took 5.0 times the link bytes of one screen, because one client process spread its statements and their literals changed each second |
 | A delayed run waits while identical statements keep arriving | 6.3 times, at twice the machine's load average, so the run shows nothing about the change |
-| On a node that has seen duplicates, a first run waits for the end of a burst of any statements | With both, `cutwise-experiments load 1 64 2000000` takes 1.5 times one screen's bytes for statements within 300 ms, at a p99 of 0.54 s instead of a lone screen's 0.20 s |
+| On a node that has seen duplicates, a first run waits for the end of a burst of any statements | With both, `cutwise-experiments load 1 64 2000000 screens` takes 1.5 times one screen's bytes for statements within 300 ms, at a p99 of 0.54 s instead of a lone screen's 0.20 s |
 
 ## Open
 
 At full size, before the last change, a refresh had 118 distinct pairs of panel and coordinator, and the latencies suggest at least 160 runs. The median panel took 1.2 s and the p99 2.2 s, on all three coordinators alike.
-The coordinator's planning step took 260 to 750 ms for each panel, because one core plans 40 shapes at once. Three steps remain:
+The coordinator's planning step took 260 to 750 ms for each panel, because one core plans 40 shapes at once. Three steps followed:
 
-- Distinct statements in one job, with one tree and one set of pins. Sixteen in a `UNION ALL` once took 8.8 times fewer bytes.
-- One computation of a pipeline that three coordinators ask a node for at once. The content cache serves only a finished one.
-- A plan cache. Each refresh has new literals, which the planner folds and derives predicates from, so a plan cannot be reused by substituting them.
+- Distinct statements in one job: [job-groups.md](job-groups.md).
+- One computation of a pipeline that three coordinators ask a node for at once: the later ones wait for the first, whose output is kept for 2 s.
+- A plan cache: [plan-cache.md](plan-cache.md).

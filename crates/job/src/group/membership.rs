@@ -19,6 +19,9 @@ use crate::retained::RetainedPin;
 use crate::wire::Header;
 use crate::{JobNode, Rank};
 
+/// Is above the channels of a program, so that a member's trace confuses none of their messages.
+const FIRST_WORK_CHANNEL: usize = 64;
+
 /// The carrier's rank, once it has pinned.
 pub(crate) struct GroupSnapshot {
     rank: Arc<Rank>,
@@ -93,7 +96,7 @@ impl SharedWork {
         let start_work = || -> Box<dyn Any + Send> {
             Box::new(start_work(
                 rank.clone(),
-                channel.detach_clock().open_channel(label.into()),
+                channel.detach_clock().open_channel(FIRST_WORK_CHANNEL + usize::from(label)),
                 argument,
             ))
         };
