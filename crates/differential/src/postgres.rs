@@ -62,7 +62,7 @@ impl Postgres {
         {
             sql = format!(
                 "{}; ALTER TABLE {table} ADD cutwise_node text DEFAULT current_setting('cutwise.node', true)",
-                sql.split("WITH (nodes").next().unwrap_or_default()
+                sql.split(" WITH (").next().unwrap_or_default()
             );
         } else if sql.starts_with("INSERT") {
             self.client

@@ -13,7 +13,7 @@ pub fn build_table_scope(table: &Table, alias: &str) -> Scope {
     Scope {
         columns: columns.collect(),
         unique_key: vec![format!("{alias}.id")],
-        home_columns: vec![format!("{alias}.cutwise_node")],
+        home_columns: vec![format!("{alias}.{}", table.get_home_column())],
         ..Scope::default()
     }
 }

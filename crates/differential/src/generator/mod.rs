@@ -81,9 +81,12 @@ impl Scenario {
             3
         };
         let node_count = min_node_count + choices.draw_skewed_index(10);
-        let tables = (0..3 + choices.draw_index(3))
+        let mut tables = (0..3 + choices.draw_index(3))
             .map(|index| Table::generate(choices, index, node_count))
             .collect_vec();
+        for _ in (0..2).filter(|_| seed.is_multiple_of(3)) {
+            tables.push(Table::generate(choices, tables.len(), node_count).into_replicated());
+        }
         let forces_spilling = seed.is_multiple_of(4);
         let shape = ClusterShape { kind, node_count: node_count as u16, seed, forces_spilling };
         let mut scenario = Self { shape, steps: Vec::new(), tables: tables.clone() };
@@ -186,7 +189,7 @@ impl Scenario {
         );
         self.add_statement(node, format!("INSERT INTO {name} {rows}"));
         let surplus =
-            format!("cutwise_node = current_node() AND id >= {first_id} AND id % 601 > 0");
+            format!("{} AND id >= {first_id} AND id % 601 > 0", table.format_home_filter());
         self.add_statement(node, format!("DELETE FROM {name} WHERE {surplus}"));
     }
 
@@ -206,7 +209,7 @@ impl Scenario {
         let predicate = QueryGenerator::new(&self.tables, choices).generate_row_filter(table);
         self.add_statement(
             node,
-            format!("{command} WHERE cutwise_node = current_node() AND {predicate}"),
+            format!("{command} WHERE {} AND {predicate}", table.format_home_filter()),
         );
     }
 }

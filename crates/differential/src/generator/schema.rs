@@ -135,6 +135,7 @@ pub struct Table {
     pub columns: Vec<TableColumn>,
     pub homes: Vec<NodeId>,
     is_pinned: bool,
+    is_replicated: bool,
     has_primary_key: bool,
 }
 
@@ -157,8 +158,24 @@ impl Table {
             columns,
             homes,
             is_pinned,
+            is_replicated: false,
             has_primary_key: choices.draw_boolean(50),
         }
+    }
+
+    /// Its `homes` are the nodes that write it.
+    pub fn into_replicated(self) -> Self {
+        Self { is_pinned: false, is_replicated: true, ..self }
+    }
+
+    /// A replicated table has no `cutwise_node`, so its first text column stands in.
+    pub fn get_home_column(&self) -> &str {
+        if self.is_replicated { &self.columns[2].name } else { "cutwise_node" }
+    }
+
+    /// Returns the conjunct that confines a write to the connected node.
+    pub fn format_home_filter(&self) -> &str {
+        if self.is_replicated { "true" } else { "cutwise_node = current_node()" }
     }
 
     pub fn format_definition(&self) -> String {
@@ -168,7 +185,9 @@ impl Table {
         });
         let key = if self.has_primary_key { " PRIMARY KEY" } else { "" };
         let mut sql = format!("CREATE TABLE {} (id integer{key}, {columns})", self.name);
-        if self.is_pinned {
+        if self.is_replicated {
+            sql += " WITH (distribution = 'replicated')";
+        } else if self.is_pinned {
             sql += &format!(
                 " WITH (nodes = '{}')",
                 self.homes.iter().copied().map(format_node_name).join(",")
