@@ -25,6 +25,7 @@ use crate::upsert::upsert_rows;
 use crate::write_set::TableWrites;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_STAGING_COUNT: usize = 8;
 
 type ReplicatedWrites = BTreeMap<TableId, Arc<TableWrites>>;
 
@@ -109,9 +110,21 @@ impl Session {
         if !has_other_changes {
             return self.commit_replicated_rows(&mut commit, progress).await.map_err(add_context);
         }
-        let (_, transaction) =
-            self.stage_replicated_writes(&mut commit).await.map_err(add_context)?;
-        let (writes, current) = (&mut self.transaction.writes, self.node.catalog.get_snapshot());
+        // The later steps consume the other changes, so only this one can be repeated.
+        let mut staging_count = 1;
+        let (transaction, current) = loop {
+            let (base, transaction) =
+                self.stage_replicated_writes(&mut commit).await.map_err(add_context)?;
+            let current = self.node.catalog.get_snapshot();
+            let is_unchanged = |&table: &TableId| {
+                base.replicated.get_position(table) == current.replicated.get_position(table)
+            };
+            if commit.tables.iter().all(is_unchanged) || staging_count == MAX_STAGING_COUNT {
+                break (transaction, current);
+            }
+            staging_count += 1;
+        };
+        let writes = &mut self.transaction.writes;
         writes.ddl = transaction;
         writes.rebase_grants(&current);
         let changed = current.preview_transaction(&writes.ddl, FIRST_PROVISIONAL_TABLE_ID)?;
