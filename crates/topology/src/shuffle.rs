@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::search::{BucketSearch, compute_jitter};
 use crate::{Edge, Graph, LinkSlowdown, MAX_FRAME_PAYLOAD_BYTES, Outages, Topology, Tree};
 
-/// Bounds the number of trees times the number of nodes, and so the CPU time, to about 12 ms.
+/// Bounds the number of trees times the number of nodes, and so the CPU time, to about 20 ms.
 const MAX_VISITED_NODE_COUNT: usize = 420_000;
 /// On a larger mesh, fewer receivers would make their own links the bottleneck.
 const MIN_RECEIVER_LIMIT: usize = 256;
@@ -176,7 +176,7 @@ impl ShuffleDemand<'_> {
         Some(cache[0].1.clone())
     }
 
-    /// Returns `None` if a sender does not reach a receiver. Takes about 12 ms on 640 nodes, unless cached.
+    /// Returns `None` if a sender does not reach a receiver. Takes about 20 ms on 640 nodes, unless cached.
     pub fn compute_trees(&self, topology: &Topology) -> Option<Arc<ShuffleTrees>> {
         // The exchanges of a join usually need the same trees at the same time.
         static COMPUTATION: Mutex<()> = Mutex::new(());
