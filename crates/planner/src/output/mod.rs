@@ -3,6 +3,7 @@
 pub mod column_names;
 pub mod explain;
 pub mod limits;
+mod planned_loads;
 pub mod routing;
 pub mod simplify;
 mod transfers;
