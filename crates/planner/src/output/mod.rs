@@ -3,7 +3,6 @@
 pub mod column_names;
 pub mod explain;
 pub mod limits;
-mod planned_loads;
 pub mod routing;
 pub mod simplify;
 mod transfers;

@@ -12,7 +12,6 @@ use crate::cost::Cost;
 use crate::cost::network::{Collective, Transfer};
 use crate::output::column_names::ColumnNames;
 use crate::output::limits::choose_size_limit;
-use crate::output::planned_loads::PlannedLoads;
 use crate::output::simplify::simplify_operator;
 use crate::output::transfers::replace_reductions;
 use crate::planner::Planner;
@@ -56,8 +55,6 @@ struct Router<'a> {
     participants: NodeSet,
     /// The first is a placeholder for the control route, which depends on the others.
     routes: Vec<Route>,
-    /// Of the exchanges that are lowered with all their inputs. Those that follow do not wait for them.
-    planned_loads: PlannedLoads,
     exchanges: Vec<RoutedExchange>,
     estimates: BTreeMap<u64, OperatorEstimate>,
 }
@@ -85,7 +82,6 @@ pub fn route_plan(
         plan_cost: root.cost,
         participants: homes.clone(),
         routes: vec![control_route],
-        planned_loads: PlannedLoads::default(),
         exchanges: Vec::new(),
         estimates: BTreeMap::new(),
     };
@@ -145,10 +141,10 @@ impl Router<'_> {
         active_nodes: &NodeSet,
     ) -> Result<Plan> {
         let mut plan = alternative.operator.clone();
-        let (mut input_nodes, mut route_index) = (&*alternative.nodes, 0);
+        let mut input_nodes = &*alternative.nodes;
         if let (Some(transfer), Some(input)) = (&alternative.transfer, alternative.inputs.first()) {
             input_nodes = &input.nodes;
-            route_index = self.add_exchange(transfer, input, &alternative.nodes)?;
+            let route_index = self.add_exchange(transfer, input, &alternative.nodes)?;
             let is_packed = self.routes[route_index].trees.len() > 1;
             let exchange = self.exchanges.last().expect("the exchange was just added");
             let limit =
@@ -163,9 +159,6 @@ impl Router<'_> {
         let first_input_index = self.exchanges.len();
         for (child, input) in plan.list_children_mut().into_iter().zip(&alternative.inputs) {
             *child = self.lower_alternative(input, input_nodes)?;
-        }
-        if let Some(Transfer { collective: Some(collective), .. }) = &alternative.transfer {
-            self.planned_loads.add_transfer(collective, &self.routes[route_index]);
         }
         if let Plan::Join(join) = &alternative.operator {
             for exchange in &mut self.exchanges[first_input_index..] {
@@ -261,19 +254,13 @@ impl Router<'_> {
         let route = if is_packed {
             let idle_graph = (exchange.busy_seconds > LOAD_HORIZON_SECONDS)
                 .then(|| context.graph.without_loads());
-            let graph = idle_graph.as_ref().unwrap_or(context.graph);
-            let shared_graph =
-                self.planned_loads.load_graph(graph, collective, exchange.busy_seconds);
-            let packing = shared_graph
+            let packing = idle_graph
                 .as_ref()
-                .unwrap_or(graph)
+                .unwrap_or(context.graph)
                 .pack_trees(&collective.to_demand(), context.seed);
             let (route, cost) = packing.ok_or_else(create_unreachable_error)?;
-            // The prediction already adds the times of concurrent transfers.
-            if shared_graph.is_none() {
-                exchange.busy_seconds =
-                    exchange.busy_seconds.max(cost.seconds - exchange.transfer.latency_seconds);
-            }
+            exchange.busy_seconds =
+                exchange.busy_seconds.max(cost.seconds - exchange.transfer.latency_seconds);
             exchange.busiest_link_bytes = cost.busiest_link_bytes;
             route
         } else {
