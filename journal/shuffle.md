@@ -95,6 +95,8 @@ A band's second end is no longer sent. Size reports allow for a batch's headers,
 
 ## What stands in the way
 
+[A later entry](first-run-tail.md) has the streamed broadcast, slow links, and spilling in the other exchanges.
+
 - **Tables behind one link.** A shuffle sends the registry's rows over its only link at their entropy, 21 bits each. The limit assumes 5 bits, by a static function and set reconciliation, which is not built. The neighbour has a replica and three
   more links, so running the whole scan there would gain up to a factor of 3. Only a `Lookup` does that.
 - **No priority within a query.** In `billing_reconciliation`, 343 kB of keys on the critical path share the invoices' link with 834 kB that are needed last.
