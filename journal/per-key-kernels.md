@@ -34,7 +34,8 @@ run.py --bundle grid --data-dir nodes --scenario first --bind-all --only series 
 | `load_profile_of_tariff` | 0.35 | 0.37, 0.33 | 6 | 1.2 |
 | `voltage_histogram` | 0.18 | 0.19, 0.18 | 3 | 1.2 |
 
-The aim was 0.5 s each. Three of the twelve meet it.
+The aim was 0.5 s each. Three of the twelve meet it. At 21 a minute they take 24% of that core.
+In `--scenario peak --duration 100` on the same nodes, nothing was refused, and the 35 per-key queries took 0.98 s in the median, 1.9 s at p90 and at most 3.5 s. The earlier commit was not run under that load.
 
 ## What this machine does with a table update
 
