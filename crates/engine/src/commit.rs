@@ -265,7 +265,12 @@ impl Session {
             {
                 return Error { state: SqlState::SERIALIZATION_FAILURE, ..error };
             }
-            (false, false) if error.state == SqlState::UNAVAILABLE && !table_names.is_empty() => {
+            // The error of another home already names its tables.
+            (false, false)
+                if error.state == SqlState::UNAVAILABLE
+                    && !table_names.is_empty()
+                    && !error.message.starts_with("cannot write to ") =>
+            {
                 return error
                     .add_context(format_args!("cannot write to {}", table_names.join(", ")));
             }
