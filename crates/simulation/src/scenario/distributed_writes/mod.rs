@@ -5,7 +5,7 @@ mod model;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_engine::{StatementResult, TestCluster};
+use cutwise_engine::{Node, StatementResult, TestCluster};
 use cutwise_types::{NodeId, NodeSet, Result, SqlState};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -37,9 +37,16 @@ struct Recorder {
 }
 
 impl Recorder {
+    /// Waits as the server does before a login. Returns `None` if `node` is down or crashes.
+    async fn wait_for_login(&self, node: NodeId) -> Option<Node> {
+        let process = self.clients.find_serving_node(node)?;
+        process.shutdown.run_until_cancelled(process.catalog.wait_until_synchronized()).await?;
+        Some(process)
+    }
+
     /// Returns `None` if the node is down or crashes. `pause` follows each statement but the last.
     async fn run_write(&self, node: NodeId, change: Change, pause: Duration) -> Option<Result<()>> {
-        let (cluster, process) = (&self.clients.cluster, self.clients.find_serving_node(node)?);
+        let (cluster, process) = (&self.clients.cluster, self.wait_for_login(node).await?);
         let (start_time, number) = (self.clients.record_time(), self.history.lock().writes.len());
         let statements = change.list_statements(number, &cluster.genesis.topology);
         self.history.lock().writes.push(Write { change, start_time, reply: None });
@@ -66,6 +73,7 @@ impl Recorder {
     }
 
     async fn run_query(&self, node: NodeId, prefix: &str) -> Option<Result<()>> {
+        self.wait_for_login(node).await?;
         let (start_time, topology) =
             (self.clients.record_time(), &self.clients.cluster.genesis.topology);
         let result = self.clients.run_sql(node, &format!("{prefix}{QUERY}")).await?;
