@@ -54,3 +54,49 @@ byte, and an abort adds a few. The homes evaluate and stage before the write get
 4. The client is acknowledged after the commit, so by 2 every later pin has the prepared entry.
 
 No step depends on the resolving entry, on a clock, or on the coordinator after its proposal.
+
+## Measurements
+
+On 640 simulated nodes, where computation takes no time (`cutwise-experiments distributed 1 640`). Each home has 4,000 readings, and 2,000 rows in the rollup. The bytes are those
+on all links, background traffic included. One home runs local queries and inserts on the written table meanwhile.
+
+| Statement | Seconds | Link MB | Slowest local query | Slowest insert |
+| --- | ---: | ---: | ---: | ---: |
+| A first `count(*)`, for comparison | 0.51 | 5.7 | 0.00 | 0.17 |
+| Erasure on 1 home | 0.63 | 1.6 | 0.00 | 0.13 |
+| Erasure on 3 homes | 0.98 | 2.5 | 0.00 | 0.13 |
+| Erasure on 640 homes | 1.68 | 8.4 | 0.27 | 0.13 |
+| Rollup by `CREATE TABLE AS` | 2.78 | 20.1 | 0.00 | 0.07 |
+| Rollup by `INSERT ... SELECT` | 1.89 | 16.8 | 0.25 | 0.06 |
+| `UPDATE` of all its rows | 1.93 | 19.9 | 0.25 | 0.06 |
+| `TRUNCATE` | 1.48 | 8.0 | 0.24 | 0.14 |
+| The rollup, by one client on each home | 0.08 | 7.6 | | |
+
+So a write to all 640 homes costs 1.8 s beyond their own work. A rollup is within 1.5 times the slowest home's time only if that is over 3.6 s.
+
+On 24 processes with 29 million readings, on a machine with a load of 90 (`run.py --scenario back_office --only distributed_writes`, one run):
+
+| Statement | Seconds |
+| --- | ---: |
+| Erasure on 3 homes, and on 20 | 0.28, 0.31 |
+| Rollup to 1.2 million rows by `INSERT ... SELECT` | 3.04 |
+| The same by `CREATE TABLE AS` | 3.19 |
+| The slowest of the 8 largest homes, by itself | 2.35 |
+| `UPDATE` and `TRUNCATE` of the rollup | 2.94, 0.40 |
+
+With a rollup of 11,000 rows on 12 nodes, the ratio was 4: 0.32 s against 0.08 s. A `TRUNCATE` lists row ids, so 28 million faults took 1.7 s.
+
+Under 68 overlapping kills, pauses and partitions on nine nodes, the collectors' writes had a median of 0.10 s and a p99 of 5.7 s beside distributed writes, and 0.10 s and 6.7 s without.
+The simulation finds a reader that guesses an outcome in 8 of 16 seeds, and a coordinator that ignores a vote in 11.
+
+## Wrong guesses
+
+- Rows were freed only when their own node had fetched them. The simulation's check for leaked memory found the others.
+- A `TRUNCATE` of several tables gave each home an empty write to each table, also to one that is pinned elsewhere.
+- A remote session received the isolation level of a transaction that reads a restore point, and refused it.
+
+## Not done
+
+- Opening a remote session is a round trip of its own, and each step is 640 unicasts. A tree would carry them as it does a job.
+- A statement that reads its transaction's writes on several homes is refused. The job would need an overlay on each of them.
+- Two transactions that each empty and refill a table conflict on its old rows. If it had none, both commit.
