@@ -42,6 +42,21 @@ The second row has three changes, which were not measured apart: the guesses of 
 - **Steady distinct queries gain little.** Groups of about two save a fifth of the frames, and cost 33 ms.
 - **The busiest link hardly gains,** because it carries rows.
 
+### At full size
+
+One run of `screens` for 40 s had a median panel of 0.97 s and a p99 of 2.5 s, against 1.66 and 2.8 s before, with all other changes of that period. The p99 is the first refresh, in which the driver was up to 1.1 s late.
+Six of the seven later refreshes had a median of 0.86 to 1.03 s and a p99 of 1.05 to 1.2 s, and one had 1.62 and 1.75 s. The simulated network accounts for 0.4 to 0.5 s. The rest is probably CPU time; no panel was traced.
+
+### Other targets
+
+| `cutwise-experiments load 1 NODES 2000000 STEP` | Nodes | Result |
+| --- | --: | --- |
+| `screens`: 50 equal screens at one coordinator | 128 | 1.6 times the link bytes of one |
+| `analyst`: the operator's slowest query | 128 | 145 ms alone, 230 ms beside 32 sessions, 265 ms with high priority |
+| `joins`: ten a second | 1,000 | p50 165 ms, p99 179 ms |
+
+The planted faults `late-join` and `late-member` are found by the simulation, and by the `churn` scenario of `tools/history` with 7 and 160 violations.
+
 ## What stands in the way
 
 A member takes 5.7 messages for each node, and over half of the bytes are its rows. Its CPU time has no peak. In a burst on real processes, before groups, a node spent about 20% in the allocator, 15% in the kernel
