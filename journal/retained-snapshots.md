@@ -37,6 +37,15 @@ The options in ordinary type were rejected on paper, and not built.
 In one run of the manual's procedure through `psql`, a grid-wide `DELETE` of 2,694,912 readings took 1.5 s, copying them from the restore point 9.3 s, and inserting them 1.1 s. The sums of the table
 were then those of the restore point and one later row. After that scattered deletion, the restore point took 100 MB on all disks together.
 
+On the 640 full-size nodes, in one run of `run.py --scenario back_office --only restore_points` beside the usual inserts, all results were exact:
+
+| Statement | Time |
+| --- | --- |
+| An aggregate of a day: outside a transaction, as its first statement, as its second | 0.27 s, 0.45 s, 0.19 s |
+| `pg_create_restore_point`, which writes 47 MB on all disks together | 1.14 s |
+| Listing it | 0.20 s |
+| Undoing a `DELETE` of 10,606,401 rows | 6.43 s |
+
 The first statement pays for a job of its own, which pins every table. It cannot pin for the transaction itself, because its plan may leave out homes and tables that a later statement reads.
 
 ## What failed
