@@ -53,4 +53,6 @@ A join beside a write takes four times as long, although it waits for no rows: i
 ## What the checks found
 
 500 seeds of `--schedule replicated-tables` found no violation. Two reported an unknown table, because the simulated client connected to an empty node before it had a catalog, which the server does not allow.
-A transaction with both replicated and other rows does not repeat its commit after a concurrent write. Under that schedule's contention, about half of them fail with `40001`.
+At first, about half of that schedule's transactions with both replicated and other rows failed with `40001`. They now repeat their staging after a concurrent write; the remaining share was not measured.
+
+11,441 generated queries, a third of whose scenarios had replicated tables, gave no answer that differs from PostgreSQL's.
