@@ -286,7 +286,10 @@ impl Binder<'_> {
         list: Option<&[ast::SelectItem]>,
         joined_columns: &mut Vec<ScopeColumn>,
     ) -> Result<Option<Returning>> {
-        let Some(list) = list else { return Ok(None) };
+        let Some(list) = list else {
+            joined_columns.clear();
+            return Ok(None);
+        };
         let first_joined_id = table.columns.len() as u32;
         let list_joined_ids = || (first_joined_id..).map(ColumnId);
         let mut scope = self.build_row_scope(table, name, 0);
