@@ -86,6 +86,19 @@ On 24 processes with 29 million readings, on a machine with a load of 90 (`run.p
 
 With a rollup of 11,000 rows on 12 nodes, the ratio was 4: 0.32 s against 0.08 s. A `TRUNCATE` lists row ids, so 28 million faults took 1.7 s.
 
+The same step on 640 full-size nodes, in one run:
+
+| Statement | Seconds |
+| --- | ---: |
+| Erasure on 3 homes, and on 20 | 1.01, 1.08 |
+| Rollup to 35 million rows by `INSERT ... SELECT` | 5.79 |
+| The same by `CREATE TABLE AS` | 6.59 |
+| The slowest of the 8 largest homes, by itself | 2.88 |
+| `UPDATE` and `TRUNCATE` of the rollup | 5.08, 1.57 |
+
+That rollup misses the goal of 1.5 times: it takes 2.0 times. The fixed cost explains 1.8 s of the 2.9 s. The rest was not traced. The eight homes had their links and
+machines to themselves, which the 640 did not.
+
 Under 68 overlapping kills, pauses and partitions on nine nodes, the collectors' writes had a median of 0.10 s and a p99 of 5.7 s beside distributed writes, and 0.10 s and 6.7 s without.
 The simulation finds a reader that guesses an outcome in 8 of 16 seeds, and a coordinator that ignores a vote in 11.
 
