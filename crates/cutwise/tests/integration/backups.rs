@@ -135,13 +135,15 @@ fn later_backups_fetch_only_new_rows_and_each_restores_by_itself() {
         let output = run_transfer(&workspace, "backup", node, &["backups"]).unwrap();
         assert!(output.contains(&format!("; fetched {fetched_count} rows")), "{output}");
         let name = output.split_once(" as ").unwrap().1.split_once(';').unwrap().0;
-        (format!("--backup={name}"), describe_cluster(node))
+        (format!("--backup={name}.backup"), describe_cluster(node))
     };
     let restore = |options: &[&str]| {
         run_transfer(&workspace, "restore", node, &[options, &["backups"]].concat())
     };
     let (first_option, first_rows) = save_backup(300_998);
     save_backup(0);
+    let options = ["--table=tariffs", "tariffs.backup"];
+    assert_failure(run_transfer(&workspace, "backup", node, &options), "--only-tables");
     let text = r#"SET cutwise.scope = 'local'; DELETE FROM readings WHERE id % 7 = 0;
         INSERT INTO readings VALUES (0, 1); UPDATE "Odd ""name""" SET double = 0 WHERE id = 1"#;
     home.run_sql(text).unwrap();

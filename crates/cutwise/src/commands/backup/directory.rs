@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// Version 1 is the file of one fragment.
 const FORMAT_VERSION: u32 = 2;
-const MANIFEST_SUFFIX: &str = ".backup";
+pub const MANIFEST_SUFFIX: &str = ".backup";
 /// A manifest of the pieces that an unfinished backup has fetched. It cannot be restored.
 const PROGRESS_FILE: &str = "unfinished";
 const LOCK_FILE: &str = "lock";

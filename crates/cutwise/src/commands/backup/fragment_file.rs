@@ -60,6 +60,12 @@ async fn describe_fragment(
 ) -> Result<(Header, Vec<ColumnSchema>)> {
     let schemas = fetch_columns(client, &table).await?;
     let columns = schemas.iter().map(describe_column).collect();
+    let query =
+        "SELECT 1 FROM cutwise.tables WHERE table_name = $1 AND distribution = 'replicated'";
+    ensure!(
+        client.query_opt(query, &[&table]).await?.is_none(),
+        "the replicated table \"{table}\" has no fragments; back it up to a directory with --only-tables"
+    );
     let query = "SELECT node, is_retired AND NOT is_sealed FROM cutwise.nodes \
         WHERE node = coalesce($1::text, current_node())";
     let row = client.query_opt(query, &[&node]).await?;

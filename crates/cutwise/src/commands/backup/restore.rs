@@ -16,8 +16,8 @@ use tokio_postgres::Client;
 use super::RestoreArguments;
 use super::connection::{BACKGROUND_SETTINGS, run_concurrently};
 use super::directory::{
-    BackupDirectory, Definition, DefinitionKind, Manifest, Piece, RowSummary, StoredTable,
-    create_encoder, remove_first_column, summarize_pieces,
+    BackupDirectory, Definition, DefinitionKind, MANIFEST_SUFFIX, Manifest, Piece, RowSummary,
+    StoredTable, create_encoder, remove_first_column, summarize_pieces,
 };
 use super::source::{NO_HOME, Schema, SourceTable, fetch_schema};
 use crate::client::commit_transaction;
@@ -141,6 +141,7 @@ fn select_backup(
 ) -> Result<(String, Manifest)> {
     let names = directory.list_backups()?;
     let name = arguments.backup.as_ref().or(names.last()).context("it has no finished backup")?;
+    let name = &name.strip_suffix(MANIFEST_SUFFIX).unwrap_or(name).to_owned();
     ensure!(names.contains(name), "it has no backup \"{name}\", but {}", names.join(", "));
     let mut manifest = directory.read_backup(name)?;
     if let Some(table) = &arguments.table {
