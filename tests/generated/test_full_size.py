@@ -299,6 +299,14 @@ def test_a_restarted_home_is_readable_only_with_a_proof_of_its_disk():
             assert assessment.is_answerable == is_answerable
 
 
+def test_a_restart_beside_a_long_absent_node_needs_no_witness():
+    for absent, restarted in [(3, 2), (2, 3)]:
+        faults = [Fault(10, absent, "off"), Fault(12, 4, "off")]
+        faults += [Fault(60, restarted, "off"), Fault(62, restarted, "up")]
+        state = Availability(create_ring_state(), faults).states[-1]
+        assert 2 not in state.unproven_homes
+
+
 def test_a_minority_may_omit_an_unreachable_home_only_after_its_read_lease():
     links = [(node, node + 1) for node in range(5)]
     state = MeshState(links, [[0, 1]] + [[node, node - 1] for node in range(1, 6)])

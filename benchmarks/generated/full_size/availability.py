@@ -16,6 +16,8 @@ CLOCK_TOLERANCE_SECONDS = 0.2
 # Replicas serve an unreachable home for at least this long without the catalog's voters.
 READ_LEASE_SECONDS = 10
 MAX_WITNESSES_PER_CANDIDATE = 2
+# After this time off, a candidate is dropped and a home is sealed. A later restart beside it needs no witness.
+HANDOVER_SECONDS = 4
 DOWN_STATES = ("silent", "reset", "off", "paused")
 
 
@@ -45,7 +47,7 @@ class MeshState:
     def __init__(self, links: list[Link], holders: list[list[int]]) -> None:
         self.links, self.holders = links, holders
         self.down_targets: frozenset[int | Link] = frozenset()
-        self.off_nodes: frozenset[int | Link] = frozenset()
+        self.off_offsets: dict[int | Link, float] = {}
         # The homes that lost power together with a candidate, and whose disks are not yet proven current.
         self.unproven_homes: set[int] = set()
         self.components = dict.fromkeys(range(len(holders)), 0)
@@ -53,7 +55,9 @@ class MeshState:
         self.unreadable_homes: dict[int, set[int]] = {}
         self.copyless_homes: dict[int, set[int]] = {}
 
-    def apply_fault(self, target: int | Link, state: str) -> "MeshState":
+    def apply_fault(
+        self, target: int | Link, state: str, offset_seconds: float = 0
+    ) -> "MeshState":
         """Returns the next state. A home that reaches a candidate takes writes, which the copies that it cannot reach miss."""
         after = copy.copy(self)
         after.down_targets = (
@@ -79,16 +83,24 @@ class MeshState:
                 if after.components.get(node) == after.components.get(nodes[0], -1)
             ]
             after.current_holders.append(connected if len(connected) > 1 else current)
-        after.off_nodes = (
-            self.off_nodes | {target} if state == "off" else self.off_nodes - {target}
-        )
+        after.off_offsets = {target: offset_seconds} | self.off_offsets
+        if state != "off":
+            del after.off_offsets[target]
         after.unproven_homes = {
             home
             for home, *candidates in self.holders
-            if (home in after.off_nodes and not after.off_nodes.isdisjoint(candidates))
+            if any(after.lost_power_together(home, node) for node in candidates)
             or (home in self.unproven_homes and not after.has_proof(home))
         }
         return after
+
+    def lost_power_together(self, first: int, second: int) -> bool:
+        offsets = self.off_offsets
+        return (
+            first in offsets
+            and second in offsets
+            and abs(offsets[first] - offsets[second]) <= HANDOVER_SECONDS
+        )
 
     def list_neighbours(self, node: int) -> list[int]:
         return sorted(sum(link) - node for link in self.links if node in link)
@@ -194,8 +206,8 @@ class Availability:
         changes.sort(key=lambda change: change.offset_seconds)
         self.offsets = [change.offset_seconds for change in changes]
         self.states = [initial_state]
-        for _, target, state in changes:
-            self.states.append(self.states[-1].apply_fault(target, state))
+        for offset, target, state in changes:
+            self.states.append(self.states[-1].apply_fault(target, state, offset))
 
     def list_expired_homes(self, client: int, index: int, offset: float) -> set[int]:
         """Lists the homes whose replicas `client` cannot read at `offset`, for lack of a read lease."""
