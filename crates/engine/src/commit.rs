@@ -76,6 +76,7 @@ impl Session {
         if self.transaction.writes.tables.is_empty() {
             return Ok(());
         }
+        self.yield_before_commit().await;
         let staged_writes = self.stage_writes().await?;
         self.announce_inserts();
         self.append_writes(staged_writes, None, None, progress).await

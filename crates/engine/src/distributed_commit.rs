@@ -12,21 +12,21 @@ use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, NameLocks, SchemaTransaction, TransactionStep};
 use cutwise_runtime::{PlantedFault, is_fault_planted};
-use cutwise_sql::{ModifiedHomes, Statement};
+use cutwise_sql::{ModifiedHomes, OnConflict, Statement};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::future::try_join;
 use tokio::time::timeout;
 
-use crate::Session;
 use crate::abandoned_transactions::CommitRegistration;
 use crate::commit::Progress;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::routing::Operation;
 use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
+use crate::{Node, Session};
 
 /// Queries wait for a prepared write, so the homes get only this long beyond the longest fence.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long an `UPDATE` or `DELETE` of one home waits for a write that has priority.
+/// How long a change of rows on one home waits for a write that has priority.
 const MAX_PRIORITY_WAIT: Duration = Duration::from_secs(3);
 
 impl Session {
@@ -81,21 +81,32 @@ impl Session {
         }
     }
 
-    /// Lets a write with priority go first, if `statement` could conflict with it. Only its success
-    /// depends on this wait.
-    pub(crate) async fn yield_to_priority(&mut self, statement: &Statement) {
-        let (Statement::Update(change) | Statement::Delete(change)) = statement else { return };
-        let catalog = self.node.catalog.get_snapshot();
-        let mut writes = catalog.iterate_distributed_writes();
-        let blocker =
-            writes.find(|(_, write)| write.has_priority && write.tables.contains(&change.table.id));
-        if let Some((id, _)) = blocker
-            && change.homes == ModifiedHomes::One(self.node.get_id())
-        {
-            let mut snapshots = self.node.catalog.watch_snapshot();
-            let end =
-                snapshots.wait_for(|catalog| !catalog.prepared_transactions.contains_key(&id));
-            let _ = timeout(MAX_PRIORITY_WAIT, end).await;
+    /// Lets a write with priority go first, if `statement` could conflict with it. A repeated
+    /// statement must do so now, because it commits under its retry locks.
+    pub(crate) async fn yield_before_statement(&mut self, statement: &Statement, is_retry: bool) {
+        let table = match statement {
+            Statement::Update(change) | Statement::Delete(change)
+                if change.homes == ModifiedHomes::One(self.node.get_id()) =>
+            {
+                change.table.id
+            }
+            Statement::Insert(insert)
+                if is_retry && matches!(insert.on_conflict, Some(OnConflict::DoUpdate { .. })) =>
+            {
+                insert.table.id
+            }
+            _ => return,
+        };
+        wait_for_priority(&self.node, |id| id == table).await
+    }
+
+    /// Lets a write with priority go first, if this node's commit would delete rows of its tables.
+    pub(crate) async fn yield_before_commit(&mut self) {
+        if self.transaction.retry_locks.is_none() {
+            let tables = &self.transaction.writes.tables;
+            let has_deletions =
+                |id| tables.get(&id).is_some_and(|writes| !writes.get_deleted_rows().is_empty());
+            wait_for_priority(&self.node, has_deletions).await
         }
     }
 
@@ -183,5 +194,19 @@ impl Session {
         let prepared = catalog.get_prepared_transaction(id)?;
         self.transaction.prepared_id = Some(id);
         self.append_writes(staged_writes, Some(prepared), None, &mut Progress::default()).await
+    }
+}
+
+/// Waits for a write with priority on a table that `is_changed` accepts. Only its success depends on that.
+async fn wait_for_priority(node: &Node, is_changed: impl Fn(TableId) -> bool) {
+    let catalog = node.catalog.get_snapshot();
+    let blocker = catalog
+        .iterate_distributed_writes()
+        .find(|(_, write)| write.has_priority && write.tables.iter().copied().any(&is_changed))
+        .map(|(id, _)| id);
+    if let Some(id) = blocker {
+        let mut snapshots = node.catalog.watch_snapshot();
+        let end = snapshots.wait_for(|catalog| !catalog.prepared_transactions.contains_key(&id));
+        let _ = timeout(MAX_PRIORITY_WAIT, end).await;
     }
 }

@@ -546,7 +546,7 @@ impl Session {
         }
         // A statement that is bound again releases its earlier locks first.
         self.transaction.retry_locks.take_if(|_| is_retry);
-        self.yield_to_priority(&statement).await;
+        self.yield_before_statement(&statement, is_retry).await;
         if is_retry {
             self.transaction.retry_locks =
                 Some(self.node.table_locks.lock_for_retry(&statement).await);

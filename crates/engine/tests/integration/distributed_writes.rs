@@ -268,6 +268,35 @@ async fn concurrent_writes_all_succeed_and_no_query_sees_half_of_one() {
     check_script(cluster, &format!("0: {TOTALS} => [12|15|15]")).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn frequent_changes_on_one_home_do_not_starve_a_write_to_all() {
+    let upsert = "INSERT INTO counters (cutwise_node, id) VALUES ('s002', 9) \
+                  ON CONFLICT (id) DO UPDATE SET total = counters.total";
+    for (node, text) in
+        [(2, upsert), (1, upsert), (3, "UPDATE counters SET total = total WHERE id = 9")]
+    {
+        let cluster = &start_filled_cluster().await;
+        cluster.run_sql(NodeId(2), upsert).await.unwrap();
+        let change_one_row = async {
+            loop {
+                cluster.run_sql(NodeId(node), text).await.unwrap();
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let increment_all_rows = async {
+            for _ in 0..10 {
+                cluster.run_sql(NodeId(0), INCREMENT).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = change_one_row => {}
+            () = increment_all_rows => {}
+        }
+        check_script(cluster, &format!("0: {TOTALS} => [13|10|10]")).await;
+    }
+}
+
 /// The deleted ids are too scattered for a log entry, and the new rows too many.
 #[tokio::test(start_paused = true)]
 async fn large_intent_survives_checkpoints_and_reaches_a_replica_with_an_empty_disk() {
