@@ -15,7 +15,7 @@ use cutwise_runtime::{PlantedFault, is_fault_planted};
 use cutwise_sql::{ModifiedHomes, OnConflict, Statement};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::future::try_join;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::abandoned_transactions::CommitRegistration;
 use crate::commit::Progress;
@@ -28,6 +28,8 @@ use crate::{Node, Session};
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a change of rows on one home waits for a write that has priority.
 const MAX_PRIORITY_WAIT: Duration = Duration::from_secs(3);
+/// Lets the commits finish that began before their home knew of a priority. A snapshot would omit them.
+const PRIORITY_DELAY: Duration = Duration::from_millis(100);
 
 impl Session {
     /// Whether the transaction's commit needs the catalog's decision for rows on other nodes.
@@ -75,10 +77,11 @@ impl Session {
     /// `tables`, and asks their homes to postpone deletions.
     pub(crate) async fn claim_priority(&mut self, tables: BTreeSet<TableId>) -> Result<()> {
         self.release_retry_locks().await?;
-        match self.transaction.registration {
-            Some(_) => Ok(()),
-            None => self.number_write(tables, true).await.map(drop),
+        if self.transaction.registration.is_none() {
+            self.number_write(tables, true).await?;
+            sleep(PRIORITY_DELAY).await;
         }
+        Ok(())
     }
 
     /// Lets a write with priority go first, if `statement` could conflict with it. A repeated
