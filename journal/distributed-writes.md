@@ -107,6 +107,9 @@ The simulation finds a reader that guesses an outcome in 8 of 16 seeds, and a co
 - Rows were freed only when their own node had fetched them. The simulation's check for leaked memory found the others.
 - A `TRUNCATE` of several tables gave each home an empty write to each table, also to one that is pinned elsewhere.
 - A remote session received the isolation level of a transaction that reads a restore point, and refused it.
+- Only statements that were bound to one home yielded to a priority. Beside two clients that upserted the same rows, 19 of 20 updates of all homes failed with `40001`. With a
+  wait at the commit, 9 of 30 did, because the snapshot omitted the commits in flight. With 100 ms between the priority and the snapshot, none of 32 did.
+- Of several waiting writes, one could lose every race for the next number, and fail after 10 s. With a backoff that shrinks with the waiting time, the slowest took 2.0 s.
 
 ## Not done
 

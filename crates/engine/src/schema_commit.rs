@@ -11,12 +11,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cutwise_catalog::{
     CatalogChange, CatalogSnapshot, NameLocks, SchemaTransaction, TransactionStep,
 };
 use cutwise_types::{Error, Result, SqlState};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Session;
 use crate::abandoned_transactions::CommitRegistration;
@@ -26,6 +27,11 @@ use crate::redefinitions::Redefinitions;
 use crate::replicated::list_written_names;
 use crate::routing::create_mixed_ddl_error;
 use crate::settings::UNAVAILABLE_TIMEOUT;
+
+/// Of the transactions that wait for one write, the oldest proposes first. Otherwise the one nearest to
+/// the catalog's leader would win every time. The backoff shrinks by the waiting time over the divisor.
+const MAX_BACKOFF: Duration = Duration::from_millis(100);
+const BACKOFF_DIVISOR: u32 = 20;
 
 impl Session {
     pub(crate) async fn commit_schema_changes(&mut self, progress: &mut Progress) -> Result<()> {
@@ -128,7 +134,8 @@ impl Session {
         &mut self,
         build_change: impl Fn(SchemaTransaction) -> CatalogChange,
     ) -> Result<Arc<CatalogSnapshot>> {
-        let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        let start_time = Instant::now();
+        let deadline = start_time + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
         let build_change = |ddl: &SchemaTransaction| build_change(ddl.clone());
         loop {
             let change = build_change(&self.transaction.writes.ddl);
@@ -147,7 +154,11 @@ impl Session {
                 let release = snapshots.wait_for(|next| {
                     blockers.keys().any(|id| !next.prepared_transactions.contains_key(id))
                 });
+                let has_distributed_write = catalog.iterate_distributed_writes().next().is_some();
                 let _ = timeout_at(deadline, release).await;
+                if has_distributed_write {
+                    sleep(MAX_BACKOFF.saturating_sub(start_time.elapsed() / BACKOFF_DIVISOR)).await;
+                }
             }
             if Instant::now() >= deadline {
                 return Err(Error { state: SqlState::UNAVAILABLE, ..error });
