@@ -41,11 +41,13 @@ impl ReplicatedSnapshot {
     }
 
     /// Is called after the pins. Unless `needs_all_tables`, leaves out those that cannot be confirmed,
-    /// so that a node without a quorum can still take a snapshot of fragments.
+    /// so that a node without a quorum can still take a snapshot of fragments. Likewise those that are
+    /// locked, unless `waits_for_locks`.
     pub async fn confirm_contents(
         self,
         catalog: &CatalogSnapshot,
         needs_all_tables: bool,
+        waits_for_locks: bool,
     ) -> JobResult<ReplicatedContents> {
         let Some(read) = self.read else { return Ok(BTreeMap::new()) };
         let (mut contents, current) = match (self.contents, read.confirm_catalog().await) {
@@ -67,7 +69,7 @@ impl ReplicatedSnapshot {
         };
         contents
             .retain(|&id, _| current.get_table_by_id(id).is_some_and(|table| !is_locked(table)));
-        if needs_all_tables && contents.len() < read.get_tables().len() {
+        if (needs_all_tables || waits_for_locks) && contents.len() < read.get_tables().len() {
             let message = "a transaction on a replicated table has not finished its commit";
             return Err(Fault::Unavailable(Error::new(SqlState::UNAVAILABLE, message)).into());
         }

@@ -13,7 +13,7 @@ use cutwise_storage::{Pin, SNAPSHOT_LEASE};
 use cutwise_transport::{Class, Service};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SnapshotId, SqlState, TableId};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::DropGuard;
 
 use crate::replicated::{ReplicatedContents, ReplicatedSnapshot};
@@ -26,6 +26,8 @@ use crate::{
 
 const JOB_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_ATTEMPT_COUNT: usize = 10_000;
+/// How long a snapshot waits for a commit on a replicated table that only a later statement may read.
+const MAX_LOCK_WAIT: Duration = Duration::from_secs(2);
 const RENEWALS_PER_LEASE: u32 = 6;
 /// Together they last about as long as a candidate keeps a replaced version.
 const COPY_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
@@ -54,6 +56,8 @@ pub struct SnapshotRequest<'a> {
     /// The homes to wait for. `None` for all, and then the snapshot also waits for the tables of each
     /// transaction whose other rows it may have.
     pub required_homes: Option<NodeSet>,
+    /// Whether to wait for the replicated tables even with `required_homes`.
+    pub needs_replicated_tables: bool,
     pub unavailable_timeout: Duration,
     /// Returns the error for the required homes that cannot be read.
     pub describe_outage: &'a (dyn Fn(&CatalogSnapshot, &NodeSet) -> Error + Sync),
@@ -75,9 +79,10 @@ impl JobNode {
         let unavailable_timeout = request.unavailable_timeout;
         let limits = RetryLimits { unavailable_timeout, max_attempt_count: MAX_ATTEMPT_COUNT };
         let mut retrier = Retrier::new(self.clone(), priority, limits, ());
+        let lock_deadline = Instant::now() + MAX_LOCK_WAIT.min(unavailable_timeout / 2);
         let attempts = async {
             loop {
-                match self.attempt_snapshot(&request, &mut retrier).await {
+                match self.attempt_snapshot(&request, &mut retrier, lock_deadline).await {
                     Ok(contents) => return Ok(contents),
                     Err(failure) => retrier.prepare_retry(failure).await?,
                 };
@@ -99,6 +104,7 @@ impl JobNode {
         self: &Arc<Self>,
         request: &SnapshotRequest<'_>,
         retrier: &mut Retrier,
+        lock_deadline: Instant,
     ) -> JobResult<(SnapshotContents, ReplicatedContents)> {
         let catalog = self.catalog.get_snapshot();
         let check_reserved_tables = |catalog: &CatalogSnapshot| {
@@ -167,8 +173,10 @@ impl JobNode {
             return Err(Stale::Catalog(current.version).into());
         }
         contents.incomplete_homes.extend(output.incomplete_homes);
+        let needs_all_tables = request.required_homes.is_none() || request.needs_replicated_tables;
+        let waits_for_locks = Instant::now() < lock_deadline;
         let replicated =
-            replicated.confirm_contents(&catalog, request.required_homes.is_none()).await?;
+            replicated.confirm_contents(&catalog, needs_all_tables, waits_for_locks).await?;
         contents.replicated_versions = catalog.replicated.list_versions(replicated.keys().copied());
         Ok((contents, replicated))
     }

@@ -115,7 +115,10 @@ impl Session {
             let is_local = self.get_settings().has_value(SCOPE, "local");
             let (optional_homes, required_homes) =
                 (is_local.then(|| homes.clone()), Some(homes.difference(&selected_homes)));
-            let (contents, _lease) = self.create_snapshot(optional_homes, required_homes).await?;
+            let needs_replicated_tables = scans.iter().any(|scan| self.is_replicated(scan.0));
+            let (contents, _lease) = self
+                .create_snapshot(optional_homes, required_homes, needs_replicated_tables)
+                .await?;
             let has_other_nodes = contents.nodes != self.bound_catalog.list_started_nodes();
             let owner = SnapshotOwner::Transaction { _lease };
             self.transaction.snapshot = Some(Arc::new(TransactionSnapshot { contents, owner }));
@@ -172,6 +175,7 @@ impl Session {
         &self,
         optional_homes: Option<NodeSet>,
         required_homes: Option<NodeSet>,
+        needs_replicated_tables: bool,
     ) -> Result<(Arc<SnapshotContents>, SnapshotLease)> {
         let (node, unavailable_timeout) =
             (&self.node, self.get_settings().get_duration(UNAVAILABLE_TIMEOUT));
@@ -187,6 +191,7 @@ impl Session {
         let request = SnapshotRequest {
             optional_homes,
             required_homes,
+            needs_replicated_tables,
             unavailable_timeout,
             describe_outage: &describe_outage,
         };

@@ -240,6 +240,31 @@ async fn snapshots_have_all_or_nothing_of_a_write_to_several_homes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeatable_read_waits_for_a_commit_on_a_replicated_table() {
+    let cluster = TestCluster::start(build_ring(), SCHEMA, 1).await.unwrap();
+    execute_sql(&cluster, 0, "CREATE TABLE tariffs (id BIGINT) WITH (distribution = 'replicated')")
+        .await;
+    let write_rows = async {
+        for _ in 0..40 {
+            let text =
+                "BEGIN; INSERT INTO tariffs VALUES (1); INSERT INTO meters VALUES (1, 1); COMMIT";
+            execute_sql(&cluster, 1, text).await;
+            sleep(SECOND / 4).await;
+        }
+    };
+    let read_rows = async {
+        for first_statement in ["", "TABLE meters;"].repeat(40) {
+            let text = format!(
+                "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {first_statement} \
+                 SELECT (SELECT count(*) FROM tariffs) - count(*) FROM meters"
+            );
+            assert_eq!(run_sql(&cluster, 2, &text).await, "[0]");
+        }
+    };
+    tokio::join!(biased; write_rows, read_rows);
+}
+
+#[tokio::test(start_paused = true)]
 async fn snapshot_is_refused_where_ddl_would_give_its_rows_another_meaning() {
     check_on_new_cluster(
         "1: INSERT INTO regions VALUES ('north'), ('north'); INSERT INTO counters VALUES (1, 10) => INSERT 0 1

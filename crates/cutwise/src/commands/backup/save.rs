@@ -66,11 +66,14 @@ struct TableBackup<'a> {
     expected_chunks: BTreeMap<ChunkKey, (RowSummary, i64)>,
 }
 
-/// Whether DDL has removed a table, or changed the meaning of its rows, since the restore point.
+/// Whether DDL has removed a table or a column, or changed the meaning of rows, since the restore point.
 fn is_outdated_schema(error: &anyhow::Error) -> bool {
     let mut states =
         error.chain().filter_map(|cause| cause.downcast_ref::<tokio_postgres::Error>()?.code());
-    states.any(|state| [SqlState::UNDEFINED_TABLE, SqlState::SNAPSHOT_TOO_OLD].contains(state))
+    states.any(|state| {
+        [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::SNAPSHOT_TOO_OLD]
+            .contains(state)
+    })
 }
 
 pub async fn save_grid(arguments: &BackupArguments) -> Result<()> {
