@@ -109,6 +109,9 @@ The simulation finds a reader that guesses an outcome in 8 of 16 seeds, and a co
 - A remote session received the isolation level of a transaction that reads a restore point, and refused it.
 - Only statements that were bound to one home yielded to a priority. Beside two clients that upserted the same rows, 19 of 20 updates of all homes failed with `40001`. With a
   wait at the commit, 9 of 30 did, because the snapshot omitted the commits in flight. With 100 ms between the priority and the snapshot, none of 32 did.
+- A constant 100 ms was too short on slower links. On four processes with 40 ms links, beside six clients that upserted the same eight rows without a pause, 4 of 21 updates of all homes
+  failed with `40001` in 45 s. With delays of 100, 400, 1,000 and 1,500 ms for the successive retries, none of 23 did, and the upserts kept their rate (413 and 422). In the simulation, 10 of 48
+  configurations with 40 or 100 ms links had a failure before, and none after. The delay is still an estimate: a barrier on each home would be exact, and needs a new message.
 - Of several waiting writes, one could lose every race for the next number, and fail after 10 s. With a backoff that shrinks with the waiting time, the slowest took 2.0 s.
 
 ## Not done

@@ -29,7 +29,9 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a change of rows on one home waits for a write that has priority.
 const MAX_PRIORITY_WAIT: Duration = Duration::from_secs(3);
 /// Lets the commits finish that began before their home knew of a priority. A snapshot would omit them.
-const PRIORITY_DELAY: Duration = Duration::from_millis(100);
+/// Their duration depends on the links' latency, so each further conflict selects the next delay.
+/// The last one leaves half of [`MAX_PRIORITY_WAIT`] for the write itself.
+const PRIORITY_DELAYS_MS: [u64; 4] = [100, 400, 1000, 1500];
 
 impl Session {
     /// Whether the transaction's commit needs the catalog's decision for rows on other nodes.
@@ -79,7 +81,9 @@ impl Session {
         self.release_retry_locks().await?;
         if self.transaction.registration.is_none() {
             self.number_write(tables, true).await?;
-            sleep(PRIORITY_DELAY).await;
+            let index = self.transaction.conflict_count.saturating_sub(1) as usize;
+            let delay_ms = PRIORITY_DELAYS_MS[index.min(PRIORITY_DELAYS_MS.len() - 1)];
+            sleep(Duration::from_millis(delay_ms)).await;
         }
         Ok(())
     }

@@ -33,7 +33,7 @@ use crate::temporary_tables::{FIRST_TEMPORARY_TABLE_ID, TemporaryTables};
 use crate::transaction::{Transaction, TransactionStatus};
 use crate::{Node, Outcome, StatementResult};
 
-const MAX_ATTEMPT_COUNT: usize = 5;
+const MAX_ATTEMPT_COUNT: u32 = 5;
 const READABLE_NODE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a statement may start again because a node that it selected became unreadable, or a
 /// definition changed.
@@ -245,6 +245,7 @@ impl Session {
                         start_time: transaction_time,
                         is_repeatable_read,
                         snapshot: snapshot.clone(),
+                        conflict_count: attempt_count,
                         ..Transaction::default()
                     };
                     self.cursors = cursors.clone();

@@ -52,6 +52,8 @@ pub struct Transaction {
     pub staged_writes: Vec<StagedWrite>,
     pub bulk_loads: BTreeMap<TableId, BulkLoad>,
     pub retry_locks: Option<RetryLocks>,
+    /// The earlier attempts of a single-statement transaction that is retried after a conflict.
+    pub conflict_count: u32,
     /// Suspend row expiry in the fragments that the transaction may replace.
     pub expiry_guards: BTreeMap<TableId, OwnedRwLockReadGuard<()>>,
     /// Whether a DDL statement has run, even one that had no effect or was rolled back.

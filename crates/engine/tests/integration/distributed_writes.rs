@@ -7,9 +7,13 @@ use cutwise_engine::TestCluster;
 use cutwise_topology::{Topology, TopologyKind};
 use cutwise_types::{NodeId, SqlState};
 use futures::future::join_all;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::harness::{check_on_new_cluster, check_script, run_statement, start_cluster};
+use crate::harness::{
+    SCHEMA, build_ring, check_on_new_cluster, check_script, run_statement, start_cluster,
+};
 use crate::stale_catalogs::SECOND;
 
 /// Gives each node of the ring the ids 1 to 3.
@@ -295,6 +299,37 @@ async fn frequent_changes_on_one_home_do_not_starve_a_write_to_all() {
         }
         check_script(cluster, &format!("0: {TOTALS} => [13|10|10]")).await;
     }
+}
+
+/// The commits in flight at the start of a priority last for several round trips.
+#[tokio::test(start_paused = true)]
+async fn upserts_over_high_latency_links_do_not_starve_a_write_to_all() {
+    let mut file = build_ring().to_file();
+    file.links.iter_mut().for_each(|link| link.latency_ms = 100.0);
+    let cluster = &TestCluster::start(file.build_topology().unwrap(), SCHEMA, 1).await.unwrap();
+    cluster.run_sql(NodeId(0), FILL).await.unwrap();
+    let upsert_rows = async |client_index: usize| {
+        let mut random = ChaCha8Rng::seed_from_u64(client_index as u64);
+        loop {
+            let (home, id) = (random.random_range(0..4usize), random.random_range(1..=2usize));
+            let text = format!(
+                "INSERT INTO counters (cutwise_node, id) VALUES ('s00{home}', {id}) \
+                 ON CONFLICT (id) DO UPDATE SET total = counters.total"
+            );
+            cluster.run_sql(NodeId((client_index % 4) as _), &text).await.unwrap();
+        }
+    };
+    let increment_all_rows = async {
+        for _ in 0..10 {
+            cluster.run_sql(NodeId(3), INCREMENT).await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((0..6).map(upsert_rows)) => {}
+        () = increment_all_rows => {}
+    }
+    check_script(cluster, &format!("0: {TOTALS} => [12|10|10]")).await;
 }
 
 /// The deleted ids are too scattered for a log entry, and the new rows too many.

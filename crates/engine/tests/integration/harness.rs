@@ -4,7 +4,7 @@ use cutwise_engine::{Session, TestCluster};
 use cutwise_topology::Topology;
 use cutwise_types::NodeId;
 
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE counters (id INTEGER PRIMARY KEY, total BIGINT NOT NULL DEFAULT 0);
     CREATE TABLE regions (name TEXT) WITH (nodes = 's001');";
 
