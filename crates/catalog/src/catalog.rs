@@ -251,6 +251,11 @@ impl Catalog {
         self.history.get_snapshot()
     }
 
+    /// Whether the link state shows a majority of the voters as reachable.
+    pub fn reaches_majority(&self) -> bool {
+        self.history.reaches_majority()
+    }
+
     pub fn watch_snapshot(&self) -> watch::Receiver<Arc<CatalogSnapshot>> {
         self.history.watch_snapshot()
     }

@@ -211,7 +211,10 @@ async fn wait_for_priority(node: &Node, is_changed: impl Fn(TableId) -> bool) {
         .iterate_distributed_writes()
         .find(|(_, write)| write.has_priority && write.tables.iter().copied().any(&is_changed))
         .map(|(id, _)| id);
-    if let Some(id) = blocker {
+    // Without a majority the entry stays in this node's catalog for the whole partition.
+    if let Some(id) = blocker
+        && node.catalog.reaches_majority()
+    {
         let mut snapshots = node.catalog.watch_snapshot();
         let end = snapshots.wait_for(|catalog| !catalog.prepared_transactions.contains_key(&id));
         let _ = timeout(MAX_PRIORITY_WAIT, end).await;

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::harness::{
     SCHEMA, build_ring, check_on_new_cluster, check_script, run_statement, start_cluster,
 };
-use crate::stale_catalogs::SECOND;
+use crate::stale_catalogs::{SECOND, partition_nodes};
 
 /// Gives each node of the ring the ids 1 to 3.
 const FILL: &str = "INSERT INTO counters (cutwise_node, id) \
@@ -330,6 +330,32 @@ async fn upserts_over_high_latency_links_do_not_starve_a_write_to_all() {
         () = increment_all_rows => {}
     }
     check_script(cluster, &format!("0: {TOTALS} => [12|10|10]")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minority_does_not_delay_upserts_for_a_write_with_priority() {
+    let cluster = &start_filled_cluster().await;
+    let upsert = "INSERT INTO counters (cutwise_node, id) VALUES ('s002', 1) \
+                  ON CONFLICT (id) DO UPDATE SET total = counters.total";
+    let repeat_statement = async |node, text| loop {
+        cluster.run_sql(NodeId(node), text).await.unwrap();
+        sleep(Duration::from_millis(20)).await;
+    };
+    let mut snapshots = cluster.get_node(NodeId(2)).unwrap().catalog.watch_snapshot();
+    let priority = snapshots.wait_for(|catalog| {
+        catalog.iterate_distributed_writes().any(|(_, write)| write.has_priority)
+    });
+    tokio::select! {
+        biased;
+        _ = priority => partition_nodes(cluster, &[2, 3]),
+        _ = repeat_statement(2, upsert) => {}
+        _ = repeat_statement(0, INCREMENT) => {}
+    }
+    sleep(5 * SECOND).await;
+    assert!(snapshots.borrow().iterate_distributed_writes().any(|(_, write)| write.has_priority));
+    let start_time = Instant::now();
+    cluster.run_sql(NodeId(2), upsert).await.unwrap();
+    assert!(start_time.elapsed() < SECOND, "the upsert took {:?}", start_time.elapsed());
 }
 
 /// The deleted ids are too scattered for a log entry, and the new rows too many.
