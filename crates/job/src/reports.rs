@@ -21,6 +21,9 @@ const BATCH_DELAY: Duration = Duration::from_millis(15);
 /// A report is repeated, because routes are changing when most failures happen. The timeouts grow,
 /// so that a slow path gets few copies.
 const TIMEOUT_MILLISECONDS: [u64; 5] = [500, 750, 1000, 1500, 2250];
+/// For this long, a report that could not reach its coordinator waits for the coordinator's return.
+const RETURN_TIMEOUT: Duration = Duration::from_secs(900);
+const RETURN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Yields whether the coordinator has confirmed a report.
 type Confirmation = Shared<BoxFuture<'static, bool>>;
@@ -40,14 +43,34 @@ pub(crate) fn report_failure(node: &Arc<JobNode>, job: JobId, failure: Failure) 
     }
     let reporter = node.clone();
     node.spawn_task(async move {
+        let coordinator = job.get_coordinator();
+        let process_id = reporter.mesh.get_link_state().get_process_id(coordinator);
         let is_confirmed = match failure == Failure::DISCONNECTED {
             true => report_disconnection(&reporter, job).await,
-            false => send_report(&reporter, job.get_coordinator(), vec![job], failure).await,
+            false => send_report(&reporter, coordinator, vec![job], failure).await,
         };
-        if !is_confirmed {
-            reporter.registry.cancel_report(job);
+        if is_confirmed {
+            return;
+        }
+        reporter.registry.cancel_report(job);
+        // A coordinator that was paused has seen no host become unreachable, and would wait for the
+        // messages that were discarded meanwhile.
+        if wait_for_return(&reporter, coordinator).await
+            && reporter.mesh.get_link_state().get_process_id(coordinator) == process_id
+        {
+            report_disconnection(&reporter, job).await;
         }
     });
+}
+
+/// Returns whether `other` is unreachable now, and becomes reachable within [`RETURN_TIMEOUT`].
+async fn wait_for_return(node: &JobNode, other: NodeId) -> bool {
+    let recovery = async {
+        while !node.mesh.is_reachable(other) {
+            sleep(RETURN_POLL_INTERVAL).await;
+        }
+    };
+    !node.mesh.is_reachable(other) && tokio::time::timeout(RETURN_TIMEOUT, recovery).await.is_ok()
 }
 
 pub(crate) fn report_disconnection(node: &Arc<JobNode>, job: JobId) -> Confirmation {

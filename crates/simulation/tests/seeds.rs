@@ -80,6 +80,11 @@ fn snapshots_keep_their_rows_under_faults() {
 }
 
 #[test]
+fn a_paused_coordinator_learns_that_its_job_has_lost_messages() {
+    check_simulation("--schedule=snapshots --first-seed=731000006");
+}
+
+#[test]
 fn writes_to_several_homes_are_atomic() {
     check_simulation("--schedule=distributed-writes --seed-count=32");
 }

@@ -112,7 +112,9 @@ impl Clients {
             (record.name.clone(), record.may_have_ended)
         };
         let text = format!("SET TRANSACTION SNAPSHOT '{name}'; {SETTINGS}; {}", shape.format_sql());
+        tracing::debug!("{shape:?} of {name} on {node:?} starts");
         let result = self.run_sql(node, &text).await?.map(convert_rows);
+        tracing::debug!("{shape:?} of {name} on {node:?} ends: {:?}", result.as_ref().err());
         let status = result.as_ref().map(drop).map_err(Clone::clone);
         let is_absent = status.as_ref().is_err_and(|error| {
             [SqlState::UNDEFINED_OBJECT, SqlState::SNAPSHOT_TOO_OLD].contains(&error.state)
@@ -232,7 +234,9 @@ impl Scenario {
                     if is_dropped {
                         snapshot.lock().may_have_ended = true;
                         let text = format!("SELECT pg_drop_restore_point('{}')", snapshot.lock().name);
-                        clients.run_sql(node, &text).await;
+                        tracing::debug!("{text} on {node:?} starts");
+                        let result = clients.run_sql(node, &text).await.map(|result| result.map(drop));
+                        tracing::info!("{text} on {node:?}: {result:?}");
                     }
                 };
                 tokio::join!(biased; clients.read_restore_point(node, &snapshot, shape), drop_restore_point);
