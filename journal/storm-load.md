@@ -43,3 +43,30 @@ Commit `be22cd58`, seed 51421, real links. The damage is that of the storm's ons
 The first of these flatters the benchmark. Its writes must change no expected answer, so every window ends before them, whereas an operator's last hour ends now. `cutwise.skip_unread_writes = off` shows the other case.
 
 A rank derives the windows from the physical plan that it runs, so the coordinator's choice of a method cannot cause a wrong answer.
+
+## The onset
+
+With the search gone, the damaged mesh had no misses, but 60% of the panels still missed at the onset. Nodes fail one after another for some seconds, each failure ended every running job, and each query started again at once: 11 jobs a query in 5 s.
+
+- Retries within one burst of faults wait 0, 150, 600 and 1,000 ms, and stay in their groups for up to 12 attempts.
+- A node sends one report for all the jobs that a fault has ended, and probes at most 24 of them a second on each host.
+- The time that a node has been silent counts toward `unavailable_timeout`.
+- One slot of the pin window admits a whole group. Before, a group had as many members as the window had slots.
+
+## Results
+
+The small history, seed 51421, on which these were tuned. Each cell is one run, with the share of answerable panels that missed. Each row includes those above it, and other changes of the same hours. No change was measured alone.
+
+| | Closed windows: onset, storm | Open windows: onset, damaged mesh, storm |
+| --- | --- | --- |
+| `be22cd58` | 53%, 35% | The same code path |
+| Time windows, the directory, [narrow fences](narrow-fences.md), the plan cache | 60%, 0 | 87% on the damaged mesh |
+| Job groups and paced retries (`f37d57d1`) | 2%, 0 | 27%, 0, 27% |
+| A slot for each group; [at full size](full-size-groups.md#storm-run-d---duration-60), on a fresh seed | 0, 0 | 22%, 0.1%, 7% |
+
+## A paused coordinator
+
+Simulation seed 731000006 of `--schedule snapshots` found a query that waited for its time limit. Its coordinator was paused for 37 s. Two ranks had sent their completion, then discarded undelivered messages, and gave up their reports after 6 s.
+The coordinator's links went down and up in one instant, so it saw no lost host, and it probes no child whose completion it has.
+
+My first guess was that those ranks answered probes as complete. Changing that had no effect. A report that finds its coordinator unreachable now waits up to 15 minutes for the same process to return.
