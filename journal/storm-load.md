@@ -64,6 +64,18 @@ The small history, seed 51421, on which these were tuned. Each cell is one run, 
 | Job groups and paced retries (`f37d57d1`) | 2%, 0 | 27%, 0, 27% |
 | A slot for each group; [at full size](full-size-groups.md#storm-run-d---duration-60), on a fresh seed | 0, 0 | 22%, 0.1%, 7% |
 
+## What got worse
+
+`c9a78dde` and `caf47268` ran one after the other on each of six machines, in both orders, with 64 nodes and a hub that runs an eighth of the time.
+
+| Median | Before | After |
+| --- | --- | --- |
+| Short queries | 0.45 to 0.52 s | 0.30 to 0.40 s |
+| Writes elsewhere | 25 to 28 ms | **46 to 80 ms** |
+
+The suspect is the higher threshold for early pins: if the hub no longer pins first, all fences wait for it. That was not tested. The same comparison under link flaps and without faults showed no difference beyond the noise.
+On that mesh (seed 8841), four concurrent gathers of 15 MB often exceed their limit of 60 s without any fault, on both commits.
+
 ## A paused coordinator
 
 Simulation seed 731000006 of `--schedule snapshots` found a query that waited for its time limit. Its coordinator was paused for 37 s. Two ranks had sent their completion, then discarded undelivered messages, and gave up their reports after 6 s.
