@@ -63,3 +63,18 @@ Those runs precede the choice of the direction. The next ones, at a load average
 
 The plans of one node, of columns and of a random placement have equal multiplication counts within 1%, at the first three sizes. The further half second on 40 nodes is
 the model's way to the root. These queries use a view; a table's residuals arrive in the background. At a load average of 100, width 22 took 23 and 25 s.
+
+## On a fresh seed
+
+Commit `caf47268`, seed 55703, one run each on an otherwise idle 32-core machine.
+
+| States, width | A sweep in numpy, s | One node, s | 40 nodes, s | 40 nodes over one |
+| --- | --: | --: | --: | --: |
+| 4, 8 | 0.09 | 0.33 | 0.70 | **2.1** |
+| 3, 10 | 0.06 | 0.45 | 0.76 | **1.7** |
+| 2, 18 | 0.62 | 1.13 | 1.75 | **1.55** |
+| 2, 22 | | 16.6 | 17.7 | 1.07 |
+
+The target is 1.5 plus the time of the bytes that must move, which was not computed. The difference is 0.3 to 1.1 s.
+
+On a random tree of 60 million rows (`marginals.py --shapes tree`), the first query took 24.7 s, and one of a what-if view 0.025 s. A rounding tie took 0.015 to 0.027 s, against 0.015 to 0.026 s without one.
