@@ -28,7 +28,10 @@ def list_anchors(path: Path) -> set[str]:
 def find_broken_links(path: Path) -> Iterator[str]:
     text = path.read_text(errors="replace")
     yield from (
-        name for name in MENTIONED_PATH.findall(text) if not (ROOT / name).exists()
+        name
+        for name in MENTIONED_PATH.findall(text)
+        if not (ROOT / name).exists()
+        and not any(ROOT.glob(name.replace("journal/", "journal/*/")))
     )
     if path.suffix != ".md":
         return
