@@ -6,7 +6,7 @@ Two of five nodes were cut off. 30 s after `DROP ROLE` had returned, the role lo
 
 ## What is impossible
 
-The cut-off side receives the same messages whether or not the majority has changed anything ([K21](../bugs/bug-K21-cut-off-node-keeps-definitions.md)). So whatever it
+The cut-off side receives the same messages whether or not the majority has changed anything ([K21](../bugs/schema-changes.md#k21-a-cut-off-node-answered-with-old-definitions-partly-open)). So whatever it
 allows a valid role, it allows a dropped one, and whatever it answers, it answers by its old definitions. Each action can only be allowed to both or to neither:
 
 | Action | Choice |

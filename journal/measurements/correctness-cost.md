@@ -41,7 +41,7 @@ With `SEED=730519`, every answer was exact again:
 | The cluster's start | 10 to 14 s | 22 s |
 | CPU time after the start | 337 to 343 s | 353 to 373 s |
 
-With `SEED=915733`, after bug-write-after-isolation-is-in-doubt.md added a ping to most writes, every answer was exact again. In the second and
+With `SEED=915733`, after [A write just after an isolation made its table unreadable on a busy node](../bugs/durability.md#a-write-just-after-an-isolation-made-its-table-unreadable-on-a-busy-node) added a ping to most writes, every answer was exact again. In the second and
 third run of `a222d3c`, the machine's cores waited 25 s and 93 s for the host, against at most 4 s in the other runs.
 
 | | `7d8482e` | `a222d3c` |
