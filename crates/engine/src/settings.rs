@@ -14,6 +14,9 @@ pub const MAX_QUERY_TIME: &str = "cutwise.max_query_time";
 pub const SEND_TIMEOUT: &str = "cutwise.send_timeout";
 pub const HOME: &str = "cutwise.home";
 pub const MAX_CATALOG_AGE: &str = "cutwise.max_catalog_age";
+/// Lets a role change and delete rows behind a partition. Off because it could then do so after its
+/// revocation; turn it on for a collector whose upserts must continue there
+/// (journal/design/role-leases.md).
 pub const OFFLINE_MODIFICATION: &str = "cutwise.offline_modification";
 /// Only `ALTER ROLE` sets these, because they restrict a session that may have been revoked.
 pub const ROLE_ONLY_NAMES: [&str; 2] = [MAX_CATALOG_AGE, OFFLINE_MODIFICATION];
@@ -23,6 +26,8 @@ pub const PLAN_CACHE: &str = "cutwise.plan_cache";
 pub const SKIP_UNREAD_WRITES: &str = "cutwise.skip_unread_writes";
 pub const JOB_GROUPS: &str = "cutwise.job_groups";
 pub const PRIORITY: &str = "cutwise.priority";
+// Only a build with the feature `testing` defines the next five settings. `QueryOptions`,
+// `ExportOptions` and `PlannerOptions` say what each is for.
 pub const FORCE_REPLANNING: &str = "cutwise.force_replanning";
 pub const FORCE_RESUMPTION: &str = "cutwise.force_resumption";
 pub const FORCE_EXPORT: &str = "cutwise.force_export";
@@ -109,6 +114,7 @@ const DEFINITIONS: &[Definition] = &[
     define(FORCE_RESUMPTION, "off", Domain::Boolean, "Discards a query's first answer, and resumes its snapshot on random replicas, for tests."),
     #[cfg(feature = "testing")]
     define(FORCE_EXPORT, "off", Domain::Boolean, "Runs each query of a client as an export, for tests."),
+    #[cfg(feature = "testing")]
     define(FORCE_STREAMING, "off", Domain::Boolean, "Treats each stage's output as too large to hold, for tests."),
     define(STATEMENT_TIMEOUT, "0", Domain::Duration, "The longest time of a statement; 0 is no limit."),
     define(DEFAULT_READ_ONLY, "off", Domain::Boolean, "Whether new transactions are read-only."),
@@ -142,7 +148,6 @@ const DEFINITIONS: &[Definition] = &[
     define("synchronous_commit", "on", Domain::Fixed(&["true"]), "A commit waits for the home and a replica."),
     define("default_table_access_method", "cutwise", Domain::Fixed(&[]), "The only storage format of tables."),
     define("password_encryption", "scram-sha-256", Domain::Fixed(&[]), "The only kind of password verifier."),
-    define("lock_timeout", "0", Domain::Fixed(&[]), "Transactions hold no locks between statements."),
     define(IDLE_TRANSACTION_TIMEOUT, "0", Domain::Duration, "How long a session may be idle in a transaction; 0 is no limit."),
     define(IDLE_SESSION_TIMEOUT, "0", Domain::Duration, "How long a session may be idle outside a transaction; 0 is no limit."),
 ];
