@@ -28,10 +28,7 @@ def list_anchors(path: Path) -> set[str]:
 def find_broken_links(path: Path) -> Iterator[str]:
     text = path.read_text(errors="replace")
     yield from (
-        name
-        for name in MENTIONED_PATH.findall(text)
-        if not (ROOT / name).exists()
-        and not any(ROOT.glob(name.replace("journal/", "journal/*/")))
+        name for name in MENTIONED_PATH.findall(text) if not (ROOT / name).exists()
     )
     if path.suffix != ".md":
         return

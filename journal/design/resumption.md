@@ -78,3 +78,8 @@ Processes in network namespaces, with links of 2 Mbit/s and 5 ms, and a write a 
 
 Both miss their target. The gather keeps trees that were packed for the whole mesh, and the flow halts near a silent node until it is detected; we did not separate the two. A rank that is lost while it computes starts again,
 which probably explains the slowest hashing query. Those nodes were not bound to one core each. Moving a rank off a node that is slow but alive is not built.
+
+## Forcing it in tests
+
+Real faults seldom hit the short queries of tests after they can resume. `cutwise.force_resumption`, which only a build with the feature `testing` has, retains the pins at once, discards the
+first answer, and runs the next generation with a random half of the ranks on replicas. The differential test and the simulation set it for some queries. It is off because every query then runs twice.

@@ -1,6 +1,6 @@
 //! Small summaries of how a column's values are distributed, which merge up a tree of nodes.
 //!
-//! See journal/value-distributions.md.
+//! See journal/design/value-distributions.md.
 
 use cutwise_types::{Value, hash_value};
 use itertools::Itertools;

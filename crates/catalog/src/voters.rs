@@ -14,7 +14,7 @@ const FORMAT_1_MAX_VOTER_COUNT: usize = 5;
 /// A voter may be one hop farther from the centre for each of its links, up to this many.
 const MAX_REWARDED_DEGREE: usize = 4;
 /// The hops between two voters, if the mesh has room for that. A wider spacing withstands a larger
-/// regional outage, and slows elections and commits; see journal/voter-outages.md.
+/// regional outage, and slows elections and commits; see journal/design/voter-outages.md.
 const MAX_VOTER_SPACING: usize = 5;
 /// Spacing is no reason to choose a voter with fewer links.
 const MIN_SPACED_DEGREE: usize = 3;

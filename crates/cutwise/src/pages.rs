@@ -1,4 +1,4 @@
-//! The memory pages of a node on Linux with glibc. journal/node-cpu.md has the measurements.
+//! The memory pages of a node on Linux with glibc. journal/design/node-cpu.md has the measurements.
 
 use std::ffi::c_void;
 use std::time::Duration;

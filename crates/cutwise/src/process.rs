@@ -56,7 +56,7 @@ pub fn raise_file_limit() {
 }
 
 /// On one core, asks Linux to run this thread ahead of computations, which every hop would otherwise
-/// wait for. Threads that it starts keep the default. See journal/peak-latency.md.
+/// wait for. Threads that it starts keep the default. See journal/design/peak-latency.md.
 #[cfg(target_os = "linux")]
 pub fn prioritize_thread() {
     const NICE_VALUE: i32 = -10;

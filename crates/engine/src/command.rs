@@ -12,7 +12,7 @@ use crate::client_input::estimate_exponent_memory;
 
 /// Parsing shorter text costs less than the switch to another thread.
 const MAX_INLINE_BYTES: usize = 4096;
-/// The peak memory of parsing, binding and planning (journal/expression-resources.md).
+/// The peak memory of parsing, binding and planning (journal/design/expression-resources.md).
 const MEMORY_BYTES_PER_OPERAND: usize = 750;
 const MEMORY_BYTES_PER_OPERATOR: usize = 450;
 const MEMORY_BYTES_PER_SEPARATOR: usize = 100;

@@ -1,5 +1,5 @@
 //! Exchanges the residuals of each factor model in the background, so that a query sends only the
-//! messages that depend on its variables (journal/marginals-latency.md).
+//! messages that depend on its variables (journal/design/marginals-latency.md).
 //!
 //! A home tells the leader when its part of a model may have changed. The leader then runs `marginals`
 //! without variables, and also after a change of the mesh. A lost notice costs the next query time.

@@ -62,7 +62,8 @@ pub struct NodeConfig {
     pub memory_limit_bytes: usize,
     /// Receives the unnamed files of queries that exceed memory.
     pub spill_directory: std::path::PathBuf,
-    /// Makes operators spill inputs of a few rows, for tests.
+    /// Makes operators spill inputs of a few rows. Off because that only slows a query; tests turn it
+    /// on to reach the spilling paths on tiny tables (journal/design/bounded-operators.md).
     #[cfg(feature = "testing")]
     pub forces_spilling: bool,
     pub admission_limits: AdmissionLimits,

@@ -24,7 +24,7 @@ const SECOND_COUNT: u32 = 60;
 const ISOLATION_COUNT: u32 = 500;
 /// The home predicts the write that follows so many periodic ones.
 const WARMUP_WRITE_COUNT: u32 = 6;
-/// Equally likely. The disk in journal/monotonic-reads.md had a median of 3.9 ms and a p99 of 8.8 ms.
+/// Equally likely. The disk in journal/design/monotonic-reads.md had a median of 3.9 ms and a p99 of 8.8 ms.
 const SYNC_MILLISECONDS: [u64; 10] = [2, 2, 4, 4, 4, 4, 4, 6, 6, 8];
 
 /// When a node writes, at a mean rate of one write a second.

@@ -2,7 +2,7 @@
 //!
 //! Joint states are totally ordered by their exact weight and then by a tie key, and multiplication
 //! preserves that order. Exactly one joint state is therefore the best, and the belief of each
-//! variable selects it without a backtracking pass (journal/most-probable-states.md).
+//! variable selects it without a backtracking pass (journal/design/most-probable-states.md).
 
 use cutwise_types::Value;
 use xxhash_rust::xxh3::xxh3_64;

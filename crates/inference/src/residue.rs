@@ -2,7 +2,7 @@
 //!
 //! Two different values have equal residues only if the prime divides their difference. A difference
 //! of `n` bits has at most `n / 63` of the 2^57 possible primes as factors, so without the secret no
-//! model can be constructed for it (journal/marginals-ties.md).
+//! model can be constructed for it (journal/design/marginals-ties.md).
 
 use std::hash::{BuildHasher, RandomState};
 use std::hint::select_unpredictable;

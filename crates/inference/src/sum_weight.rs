@@ -4,7 +4,7 @@
 //! carries the [`Residue`] of its exact value. Values whose bounds
 //! overlap count as equal if those residues are. That decides a rounding tie, and finds factors that
 //! sum to a constant, in any order of elimination and without exact arithmetic
-//! (journal/marginals-ties.md).
+//! (journal/design/marginals-ties.md).
 
 use cutwise_types::Value;
 

@@ -2,7 +2,7 @@
 //!
 //! A fence lasts until the last rank has pinned, so one slow rank would delay the writes of all. The few
 //! ranks behind a slow link therefore pin *early*, and the others only after those have reported. The
-//! lease of the others follows the measured time of their pins. See journal/pin-order.md.
+//! lease of the others follows the measured time of their pins. See journal/design/pin-order.md.
 
 use std::iter::successors;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Chooses how the ranks of a query guess the holders of keys that are newer than the epoch.
 //!
-//! Every guess is checked, so the choice affects only time. See journal/storm-load.md.
+//! Every guess is checked, so the choice affects only time. See journal/design/storm-load.md.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! The times of the rows that a plan can read.
 //!
 //! New keys come with new rows, which mostly have the present time. A plan that reads none of those
-//! rows needs none of their keys. See journal/storm-load.md.
+//! rows needs none of their keys. See journal/design/storm-load.md.
 
 use std::ops::RangeInclusive;
 

@@ -1,6 +1,6 @@
 //! The sizes at which operators partition their input and spill it.
 //!
-//! journal/bounded-operators.md has the measurements.
+//! journal/design/bounded-operators.md has the measurements.
 
 #[derive(Clone, Copy, Debug)]
 pub struct OperatorLimits {

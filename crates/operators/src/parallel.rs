@@ -1,7 +1,7 @@
 //! Divides an aggregate into *slices*, which the idle cores of a node compute.
 //!
 //! A slice is the aggregate's whole plan over some rows of its largest scan. So each operator runs
-//! as it does alone, and nothing is shared but the outputs. journal/parallel-aggregates.md has the
+//! as it does alone, and nothing is shared but the outputs. journal/design/parallel-aggregates.md has the
 //! measurements.
 
 use std::sync::Arc;

@@ -81,7 +81,7 @@ impl ObservedSize {
     }
 }
 
-/// Switches for measurements and tests. No option changes an answer. journal/planner-search.md has
+/// Switches for measurements and tests. No option changes an answer. journal/design/planner-search.md has
 /// the gain of each technique.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PlannerOptions {
@@ -131,13 +131,13 @@ pub struct PlannerOptions {
     pub shape_feedback: bool,
     /// Plans as a shape's later queries do, and waits for the missing holder indexes. Off because the
     /// first run becomes slower; turn it on to prepare or explain a recurring query
-    /// (journal/first-runs.md).
+    /// (journal/design/first-runs.md).
     pub eager_setup: bool,
     /// Tries every join order and keeps every alternative. Off because its time is exponential and
-    /// its gain small; tests turn it on to measure the default search (journal/planner-search.md).
+    /// its gain small; tests turn it on to measure the default search (journal/design/planner-search.md).
     pub exhaustive_search: bool,
     /// Adds a large seeded random cost to each exchange. Off because plans become slow; tests turn
-    /// it on to reach every strategy on tiny tables.
+    /// it on to reach every strategy on tiny tables (journal/design/differential-testing.md).
     pub perturbation_seed: Option<u64>,
     /// Leaves the rows on any nodes, preferably on those that their last column names. Set for a write.
     pub keeps_rows_in_place: bool,

@@ -1,4 +1,4 @@
-//! Starts a query again as an export, once its plan predicts a large result. See journal/exports.md.
+//! Starts a query again as an export, once its plan predicts a large result. See journal/design/exports.md.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub struct ExportOptions {
     /// Whether `max_query_time` covers the transfer of the result too.
     pub is_time_limited: bool,
     /// Runs a query of any size as an export. Off because that adds a round trip and lowers the
-    /// priority; tests turn it on to export tiny tables (journal/exports.md).
+    /// priority; tests turn it on to export tiny tables (journal/design/exports.md).
     pub is_forced: bool,
 }
 

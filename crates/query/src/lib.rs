@@ -81,12 +81,13 @@ pub struct QueryOptions {
     /// Whether a query that has a `sharing_scope` may share its tree and its pins with other statements.
     pub groups_jobs: bool,
     /// Stops the first two plans at a random exchange, and perturbs the next. Off because it only
-    /// wastes time; tests turn it on to change plans between stages (journal/stages.md).
+    /// wastes time; tests turn it on to change plans between stages (journal/design/stages.md).
     pub forces_replanning: bool,
     /// Treats every stage's output as too large to hold. Off because small outputs are cheaper to
-    /// hold than to compute twice; tests turn it on to stream tiny tables (journal/stages.md).
+    /// hold than to compute twice; tests turn it on to stream tiny tables (journal/design/stages.md).
     pub forces_streaming: bool,
-    /// See [`cutwise_job::Resumption::Forced`].
+    /// Selects [`cutwise_job::Resumption::Forced`]. Off because every query then runs twice; tests turn
+    /// it on to move ranks to replicas without a fault (journal/design/resumption.md).
     pub forces_resumption: bool,
     /// Whether to fill [`QueryOutput::row_summaries`].
     pub summarizes_rows: bool,

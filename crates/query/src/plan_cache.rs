@@ -1,7 +1,7 @@
 //! Reuses the result of a plan search for a query with other parameters, on another mesh.
 //!
 //! The key and the schemas cover everything that an answer depends on. Sizes and metadata affect cost
-//! only, so they need only be similar. See journal/plan-cache.md.
+//! only, so they need only be similar. See journal/design/plan-cache.md.
 
 use std::cell::RefCell;
 use std::num::NonZeroUsize;

@@ -2,7 +2,7 @@
 //!
 //! A statement joins a run only before the run starts its first job. Every pin then follows the
 //! statement's arrival, so the snapshot has every write that was acknowledged before it. No statement
-//! owns the run, which lasts while any of them polls it. See journal/shared-runs.md.
+//! owns the run, which lasts while any of them polls it. See journal/design/shared-runs.md.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};

@@ -1,7 +1,7 @@
 //! The sizing pass: one round trip that measures a query's filtered scans on samples of blocks,
 //! and gathers what the ranks of a delayed or aborted attempt measured.
 //!
-//! It takes no fence, because its results affect cost only. See journal/sizing-pass.md.
+//! It takes no fence, because its results affect cost only. See journal/design/sizing-pass.md.
 
 use std::sync::Arc;
 

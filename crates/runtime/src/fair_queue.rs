@@ -4,7 +4,7 @@
 //! job sinks by levels as it is served, and the oldest job of the top level goes first, so short jobs
 //! overtake long ones without a size estimate. That alone would starve a long job, and under overload
 //! finish none. So the share's oldest job is also owed a part of the service that overtakes it.
-//! See journal/admission-control.md.
+//! See journal/design/admission-control.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 

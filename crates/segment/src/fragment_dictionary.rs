@@ -2,7 +2,7 @@
 //!
 //! A million rows with 200,000 random keys lack a few of them, so no two segments would have the
 //! same dictionary, and a scan would decode and look up each. Here a segment stores the keys of
-//! the earlier ones too, and stays complete by itself. journal/message-pass.md has the measurements.
+//! the earlier ones too, and stays complete by itself. journal/design/message-pass.md has the measurements.
 
 use cutwise_encoding::IntegerMapping;
 use cutwise_types::Text;

@@ -1,7 +1,7 @@
 //! A map from the hashes of a segment's keys to the blocks that hold them.
 //!
 //! The high bits of a hash select a page. A page is a sorted list of 32-bit entries, each the next
-//! 24 bits of a hash and a block index. journal/key-indexes.md has the measurements.
+//! 24 bits of a hash and a block index. journal/design/key-indexes.md has the measurements.
 
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@
 //!
 //! An identical dictionary is neither decoded nor translated again. Other text dictionaries get
 //! common codes, so that the operators above the scan hash each text once, instead of once for each
-//! segment. See journal/message-pass.md.
+//! segment. See journal/design/message-pass.md.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Stores long texts as sequences of *tokens*: indexes into a dictionary of up to 16 bytes an entry.
 //!
 //! Each row decodes by itself, with one copy for each token. The `onpair` crate trains the dictionary.
-//! journal/long-texts.md has the measurements.
+//! journal/design/long-texts.md has the measurements.
 
 use std::sync::{Arc, OnceLock};
 

@@ -1,7 +1,7 @@
 //! The rows that can change the answer of a query, so that its fences delay no other insertion.
 //!
 //! An answer is the same with and without a row that fails the filters of all its scans. The snapshot
-//! may therefore be said to include that row. See journal/narrow-fences.md.
+//! may therefore be said to include that row. See journal/design/narrow-fences.md.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;

@@ -2,7 +2,7 @@
 //!
 //! The candidates are one shallow tree, the paths of a minimum-cost flow for a single terminal, two
 //! disjoint trees from an ear decomposition, and sets of trees improved by repricing. Every
-//! candidate pays for its depth, so the message size limits the depth. `journal/tree-packing.md`
+//! candidate pays for its depth, so the message size limits the depth. `journal/design/tree-packing.md`
 //! has the gain of each.
 
 use cutwise_types::{NodeId, NodeSet};

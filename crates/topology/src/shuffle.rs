@@ -1,7 +1,7 @@
 //! The trees of an exchange from many senders to many receivers.
 //!
 //! They are too many to send with a plan, so every rank computes them from the same [`ShuffleDemand`].
-//! That uses only arithmetic that IEEE 754 rounds exactly. See journal/shuffle.md.
+//! That uses only arithmetic that IEEE 754 rounds exactly. See journal/design/shuffle.md.
 
 use std::hash::Hash;
 use std::sync::Arc;

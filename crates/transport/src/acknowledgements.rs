@@ -2,7 +2,7 @@
 //!
 //! Linux acknowledges every second full segment, and a short one as soon as it is read. On a
 //! connection that has lately answered its input, it waits up to 40 ms for data to carry the
-//! acknowledgement. journal/link-timing.md compares this model with the kernel's counters.
+//! acknowledgement. journal/design/link-timing.md compares this model with the kernel's counters.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! Each heartbeat has its sender's time, and returns the time of the last one received, advanced by
 //! how long the sender has held it. The round trip thus includes the time for which the other process
-//! did not read, and no two clocks are compared. RFC 9616 does the same. See journal/link-quality.md.
+//! did not read, and no two clocks are compared. RFC 9616 does the same. See journal/design/link-quality.md.
 
 use std::collections::VecDeque;
 use std::time::Duration;

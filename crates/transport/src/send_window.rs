@@ -2,7 +2,7 @@
 //!
 //! The socket and the routers on the way are first in, first out. Pacing keeps them empty only if
 //! the link is as fast as configured. The window keeps them short on any link, so the scheduler's
-//! priorities still apply. journal/slow-links.md compares the alternatives.
+//! priorities still apply. journal/design/slow-links.md compares the alternatives.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! The timer that paces the links.
 //!
 //! Tokio rounds deadlines up to whole milliseconds, and the error accumulates over the hops of a
-//! query (journal/link-timing.md). On Linux, real links therefore use a `timerfd`.
+//! query (journal/design/link-timing.md). On Linux, real links therefore use a `timerfd`.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};

@@ -1,7 +1,7 @@
 //! An allocator that lets a thread reuse its freed blocks while it runs a pipeline.
 //!
 //! A pipeline allocates the same few columns for each batch. The system's allocator splits and merges
-//! them under a lock, which takes a tenth of the time. journal/per-key-kernels.md has the measurements.
+//! them under a lock, which takes a tenth of the time. journal/design/per-key-kernels.md has the measurements.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;

@@ -1,7 +1,7 @@
 //! An immutable string that needs no allocation while it is short.
 //!
 //! Keys and codes are mostly short. They are copied, compared and hashed as three words, without
-//! following a pointer. journal/text-keys.md has the measurements.
+//! following a pointer. journal/design/text-keys.md has the measurements.
 
 use std::borrow::{Borrow, Cow};
 use std::cmp::Ordering;

@@ -1,7 +1,8 @@
 """A change of one link's latency and its reversal, beside a stream of queries.
 
 After any change, the nodes ignore the rates and latencies in their topology files. So this
-step runs only with ALLOW_TOPOLOGY_CHANGE=1.
+step runs only with ALLOW_TOPOLOGY_CHANGE=1. Set that for the last use of a data directory
+(journal/design/topology-deltas.md).
 """
 
 import json

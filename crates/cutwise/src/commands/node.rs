@@ -64,6 +64,8 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     /// Delay each link by its latency_ms, for links that have no delay of their own.
+    // Off because a real link would be delayed twice. Turn it on to measure on one machine or in a data
+    // centre (journal/design/link-timing.md).
     #[arg(long, env = "CUTWISE_EMULATE_LATENCY")]
     emulate_latency: bool,
     /// The memory for queries, uncommitted writes, queued messages and caches [default: 2048, or

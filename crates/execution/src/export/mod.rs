@@ -2,7 +2,7 @@
 //!
 //! The last stage of a client's query writes a large output to a *spool* file. An *export* is a query
 //! whose result is predicted to be that large. Its ranks hold little memory, and its coordinator pulls
-//! their rows in blocks, which outlast an attempt. See journal/exports.md.
+//! their rows in blocks, which outlast an attempt. See journal/design/exports.md.
 
 mod blocks;
 mod gather;

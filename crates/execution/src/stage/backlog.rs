@@ -4,7 +4,7 @@
 //! overtake long ones, so a pipeline waits for at most its own cost of each other pipeline of its
 //! share, and a short one is never refused.
 //! Costs are measured, and extrapolated from the progress of the scans
-//! until a pipeline of the shape has finished. See journal/admission-control.md.
+//! until a pipeline of the shape has finished. See journal/design/admission-control.md.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;

@@ -37,7 +37,8 @@ pub enum CacheMode {
     /// No messages and no stage outputs. For measuring repeated queries.
     Off,
     On,
-    /// Also the outputs that are cheaper to compute than to keep. For tests (journal/content-cache.md).
+    /// Also keeps the outputs that are cheaper to compute than to keep. Off because that wastes memory
+    /// and time; tests turn it on to reuse the outputs of tiny tables (journal/design/content-cache.md).
     All,
 }
 

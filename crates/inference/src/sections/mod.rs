@@ -4,7 +4,7 @@
 //! other is a few dozen sections. Its *boundary* is the variables that other sections have too, and its
 //! *summary* is its residual over them. The local stage is compiled from the summaries of the roots. A
 //! query compiles only the sections that have one of its variables, and a write only those that it
-//! changes: one on each level. See journal/marginals-sections.md.
+//! changes: one on each level. See journal/design/marginals-sections.md.
 
 mod added_rows;
 mod build;

@@ -1,4 +1,4 @@
-//! Wide models and large fragments. The ignored tests print the timings in `journal/past-runs.md`.
+//! Wide models and large fragments. The ignored tests print the timings in `journal/measurements/past-runs.md`.
 
 use std::time::Instant;
 

@@ -5,7 +5,7 @@
 //! every write that was acknowledged before any member's admission.
 //!
 //! A member remains a job, with its own flow, program, failure, abort, trace and resumption. Only the
-//! failure of the carrier ends all of them. See journal/job-groups.md.
+//! failure of the carrier ends all of them. See journal/design/job-groups.md.
 
 mod membership;
 

@@ -1,7 +1,7 @@
 //! Percentiles without sorting: each group's values are kept as integers, and selected by rank.
 //!
 //! One pass appends each value to the last page of its group. At the end a group's pages are copied
-//! together, which fits the cache. journal/percentile-selection.md has the measurements.
+//! together, which fits the cache. journal/design/percentile-selection.md has the measurements.
 
 use std::sync::Arc;
 

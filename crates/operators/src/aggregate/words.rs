@@ -2,7 +2,7 @@
 //!
 //! One pass over a chunk updates all words of a group, which share cache lines. No addition is
 //! checked: the table bounds each word's growth, and moves large words aside before they can
-//! overflow. journal/exact-sums.md has the measurements.
+//! overflow. journal/design/exact-sums.md has the measurements.
 
 use std::mem::MaybeUninit;
 use std::ops::{Deref, DerefMut, Range};

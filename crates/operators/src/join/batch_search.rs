@@ -1,6 +1,6 @@
 //! Many binary searches that advance in lockstep, so that their cache misses overlap.
 //!
-//! No branch and no store address depends on a code. journal/range-joins.md has the measurements.
+//! No branch and no store address depends on a code. journal/design/range-joins.md has the measurements.
 
 use std::hint::select_unpredictable;
 

@@ -2,7 +2,7 @@
 //!
 //! Both keys are translated once for each distinct dictionary, so a row costs two or three array
 //! accesses whatever their types. The ordinary accumulators evaluate the calls, so every semiring is
-//! covered. If the groups have no such key, only the join uses the codes. journal/message-pass.md has the measurements.
+//! covered. If the groups have no such key, only the join uses the codes. journal/design/message-pass.md has the measurements.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;

@@ -9,7 +9,7 @@
 //! 3. else made part of the partial, unless it bounds a time. Such a boundary segment is scanned,
 //!    as are small segments and the rows in memory.
 //!
-//! journal/segment-partials.md has the measurements.
+//! journal/design/segment-partials.md has the measurements.
 
 use std::sync::Arc;
 

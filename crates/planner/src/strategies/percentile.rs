@@ -5,7 +5,7 @@
 //! the last range. That keeps the order of the values and changes none within the range, so the
 //! clamped values have the same percentile, and a small histogram.
 //!
-//! journal/percentile-narrowing.md has the measurements.
+//! journal/design/percentile-narrowing.md has the measurements.
 
 use std::rc::Rc;
 

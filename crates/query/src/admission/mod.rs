@@ -4,7 +4,7 @@
 //! job has its cost, and a node has a rank of nearly every job, so it knows the outstanding work of
 //! all coordinators without a message. Links and cores serve each share separately and its short jobs
 //! first, so a query waits for at most its own cost of each other job of its share.
-//! See journal/admission-control.md.
+//! See journal/design/admission-control.md.
 
 mod costs;
 mod pin_window;

@@ -3,7 +3,7 @@
 //! A computation may grow only if it leaves *headroom* for each larger one. So the largest never
 //! waits for the others, and has room to finish however many have started. The headroom is
 //! proportional to the smaller computation, so small ones pass large ones that wait.
-//! See journal/bounded-operators.md.
+//! See journal/design/bounded-operators.md.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -1,7 +1,7 @@
 //! Finds the rows of one value of a segment's main key, without reading that whole column.
 //!
 //! Rows are in time order, so such a value is in most blocks but in few groups of 256 rows.
-//! journal/key-histories.md has the measurements.
+//! journal/design/key-histories.md has the measurements.
 
 use std::ops::Range;
 use std::sync::Arc;

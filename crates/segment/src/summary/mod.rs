@@ -3,7 +3,7 @@
 //! A summary has a few *rollups*. Each cuts the segment into *periods*, which are consecutive rows, and
 //! groups each period by some key columns. Its groups are themselves stored as a segment, so they are
 //! scanned like any rows. The rows of groups that would be tiny are copied to its *remainder* instead.
-//! journal/stored-summaries.md has the measurements.
+//! journal/design/stored-summaries.md has the measurements.
 
 mod builder;
 mod choice;

@@ -3,7 +3,7 @@
 //! An entry that is sent over a silently failed link makes its tables unreadable on this home for
 //! the rest of a partition. So an entry is first sent only just after a reply from a candidate.
 //! Without one, the write waits for a ping. Devices report periodically, so the home predicts their
-//! writes and pings ahead of them. A wrong prediction costs only pings. See journal/early-pings.md.
+//! writes and pings ahead of them. A wrong prediction costs only pings. See journal/design/early-pings.md.
 
 use std::collections::VecDeque;
 use std::time::Duration;

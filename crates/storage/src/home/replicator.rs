@@ -32,7 +32,7 @@ use crate::protocol::{AppendReply, AppendRequest, CandidateReport, Request, Sess
 /// How often a candidate that is fetching rows is polled, and one with a full disk is updated.
 const POLL_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// More requests in flight would only take link time from the entries. See journal/pipelined-appends.md.
+/// More requests in flight would only take link time from the entries. See journal/design/pipelined-appends.md.
 const MAX_IN_FLIGHT_COUNT: usize = 16;
 const MAX_IN_FLIGHT_BYTES: usize = 32 << 10;
 

@@ -1,7 +1,7 @@
 //! Thirty heavy demands that are planned in the same instant, in the fluid model.
 //!
 //! Each test compares the bytes on the busiest link with a lower bound on the fractional optimum
-//! and with shortest-path trees. `--nocapture` prints the figures of `journal/burst-routing.md`.
+//! and with shortest-path trees. `--nocapture` prints the figures of `journal/design/burst-routing.md`.
 
 use cutwise_topology::{Demand, Graph, Route, TopologyKind};
 use cutwise_types::{NodeId, NodeSet};

@@ -2,7 +2,7 @@
 //!
 //! Such a link *holds* its unacknowledged and its later frames. They move to other links only as fast
 //! as those send them, so a link that returns gets the rest of its backlog back. A frame without any
-//! path is *parked* until one appears. See journal/reliable-channels.md.
+//! path is *parked* until one appears. See journal/design/reliable-channels.md.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! Sends a query's frames around a link on which that query has a backlog.
 //!
 //! The node with the backlog chooses the detour from its own queues alone, and writes it into the
-//! frame. No later node changes it unless a link is down. See journal/detours.md.
+//! frame. No later node changes it unless a link is down. See journal/design/detours.md.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

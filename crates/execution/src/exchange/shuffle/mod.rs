@@ -2,7 +2,7 @@
 //!
 //! All trees run in the same steps. In each, a rank combines its own rows and those of its neighbours, and
 //! sends one message on each link, for all trees together. So frames are full, a relay holds only the rows
-//! of a few steps, and no message depends on timing. See journal/shuffle.md.
+//! of a few steps, and no message depends on timing. See journal/design/shuffle.md.
 
 mod relay;
 mod schedule;

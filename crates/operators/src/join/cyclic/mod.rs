@@ -2,7 +2,7 @@
 //!
 //! Binary joins enumerate every path of a cycle before the last one closes it, which is quadratic
 //! in a frequent key. This join binds one key at a time, and iterates over the input that has the fewest
-//! candidates. Each node decides from its own rows. journal/bounded-joins.md has the measurements.
+//! candidates. Each node decides from its own rows. journal/design/bounded-joins.md has the measurements.
 
 mod search;
 mod tree;

@@ -3,7 +3,7 @@
 //! Every expression of one column is evaluated once for each value of that column's
 //! [domain](domain), into a table. A row then costs a few vector instructions for its
 //! [cell](digit), and one update of a cache line for each [pass](pass). The general operators get the
-//! rows that this cannot handle. journal/coded-aggregates.md has the measurements.
+//! rows that this cannot handle. journal/design/coded-aggregates.md has the measurements.
 
 mod aggregator;
 mod branches;

@@ -6,7 +6,7 @@
 //! the rows that the other's results depend on. Private keys need no message. Holders whose rows
 //! interleave exchange all of them, so the layout affects cost only.
 //!
-//! journal/shared-keys.md has the measurements.
+//! journal/design/shared-keys.md has the measurements.
 
 mod aggregate;
 mod carry;
