@@ -76,7 +76,7 @@ table's values come back by position while keys are still leaving.
 
 ## With a core for each node
 
-[docs/performance.md](../../docs/performance.md#the-reference-mix) has the run of `46d2708` on 80 machines. Its gain over `167cbc1` mixes
+[docs/performance.md](../measurements/earlier-benchmarks.md#the-reference-mix) has the run of `46d2708` on 80 machines. Its gain over `167cbc1` mixes
 code and hardware: with eight nodes a core, the last build before it had a peak p50 of 0.30 s, a p99 of 1.21 s and a write p99 of 209 ms.
 
 Two targets are missed on 640 nodes:

@@ -1,6 +1,6 @@
 # Past runs
 
-Measurements of earlier commits that belong to no single decision. `docs/performance.md` has the current ones.
+Measurements of earlier commits that belong to no single decision. `docs/performance.md` has the current ones, and [earlier benchmarks](earlier-benchmarks.md) those in between.
 
 ## Holder index builds
 
