@@ -10,6 +10,7 @@ Whole runs, with their methods and where the time went.
 
 - [baseline](measurements/baseline.md): The baseline
 - [correctness-cost](measurements/correctness-cost.md): What the correctness fixes cost on the path of every query and write
+- [earlier-benchmarks](measurements/earlier-benchmarks.md): Benchmarks and tests of earlier commits
 - [full-size-groups](measurements/full-size-groups.md): Full size with job groups, time windows and per-key kernels
 - [full-size-history](measurements/full-size-history.md): The main job on 35 billion rows
 - [full-size-runs](measurements/full-size-runs.md): Runs on 640 and 1,000 machines
