@@ -64,24 +64,31 @@ class Cluster:
     def connect_to_node(self, node: str) -> psycopg.Connection:
         return self.open_session({"node": node})
 
-    def open_session(self, query: Record) -> psycopg.Connection:
-        dsn = self.nodes[query["node"]]["dsn"]
-        if self.ca_path.exists():
-            dsn = make_conninfo(
-                dsn, sslmode="verify-full", sslrootcert=str(self.ca_path)
-            )
-        connection = psycopg.connect(
-            dsn, autocommit=True, connect_timeout=CONNECT_TIMEOUT_SECONDS
-        )
+    def get_dsn(self, node: str) -> str:
+        dsn: str = self.nodes[node]["dsn"]
+        if not self.ca_path.exists():
+            return dsn
+        return make_conninfo(dsn, sslmode="verify-full", sslrootcert=str(self.ca_path))
+
+    def list_set_statements(self, query: Record) -> list[str]:
         seconds = self.timeout_seconds + TIMEOUT_REFERENCE_FACTOR * query.get(
             "reference_seconds", 0
         )
-        for setting in [
+        settings = [
             f"statement_timeout = {round(1000 * seconds)}",
             *self.settings,
             *query.get("settings", []),
-        ]:
-            connection.execute(f"SET {setting}")
+        ]
+        return [f"SET {setting}" for setting in settings]
+
+    def open_session(self, query: Record) -> psycopg.Connection:
+        connection = psycopg.connect(
+            self.get_dsn(query["node"]),
+            autocommit=True,
+            connect_timeout=CONNECT_TIMEOUT_SECONDS,
+        )
+        for statement in self.list_set_statements(query):
+            connection.execute(statement)
         return connection
 
     def wait_until_ready(self) -> float:

@@ -9,19 +9,22 @@ from dataclasses import dataclass
 from typing import Any
 
 import psycopg
-from answers import encode_rows, is_expected_answer
+from answers import Rows, encode_rows, is_expected_answer
 from cluster import Cluster
 from psycopg.rows import dict_row
 from reference import Record
 
 MAX_WRONG_ROW_COUNT = 100
 TRACE_FUNCTIONS = ("summary", "phases", "path", "steps")
+# The answer of an open window is checked when all concurrent writes have ended.
+UNCHECKED_OUTCOME = "unchecked"
+LOG_ENTRY_QUERY = "SELECT id, rounds, attempt_count FROM cutwise.queries WHERE NOT is_running AND pid = pg_backend_pid() ORDER BY started_at DESC LIMIT 1"
 
 
 @dataclass
 class Measurement:
     query: Record
-    # "exact", "WRONG", or an error's SQLSTATE and message.
+    # "exact", "WRONG", UNCHECKED_OUTCOME, or an error's SQLSTATE and message.
     outcome: str
     elapsed_seconds: float
     busiest_node: str = ""
@@ -35,6 +38,7 @@ class Measurement:
     plan: str = ""
     # The first rows of a wrong answer.
     wrong_rows: list[list[Any]] | None = None
+    unchecked_rows: list[list[Any]] | None = None
     # The rows of each of TRACE_FUNCTIONS.
     trace: dict[str, list[Record]] | None = None
 
@@ -69,8 +73,19 @@ def check_result(
     query: Record, result: psycopg.Cursor | psycopg.Error, seconds: float
 ) -> Measurement:
     if isinstance(result, psycopg.Error):
-        return Measurement(query, f"{result.sqlstate}: {result}", seconds)
-    rows = result.fetchall() if result.description else []
+        return Measurement(query, format_error(result), seconds)
+    return check_rows(query, result.fetchall() if result.description else [], seconds)
+
+
+def format_error(error: psycopg.Error) -> str:
+    return f"{error.sqlstate}: {error}"
+
+
+def check_rows(query: Record, rows: Rows, seconds: float) -> Measurement:
+    if query.get("has_open_window"):
+        return Measurement(
+            query, UNCHECKED_OUTCOME, seconds, unchecked_rows=encode_rows(rows)
+        )
     if is_expected_answer(query, rows):
         return Measurement(query, "exact", seconds)
     wrong_rows = encode_rows(rows[:MAX_WRONG_ROW_COUNT])
@@ -111,9 +126,8 @@ def add_log_entry(
     connection: psycopg.Connection, measurement: Measurement
 ) -> int | None:
     """Reads the rounds and attempts of the latest query of `connection`, and returns its id."""
-    sql = "SELECT id, rounds, attempt_count FROM cutwise.queries WHERE NOT is_running AND pid = pg_backend_pid() ORDER BY started_at DESC LIMIT 1"
     with contextlib.suppress(psycopg.Error):
-        if row := connection.execute(sql).fetchone():
+        if row := connection.execute(LOG_ENTRY_QUERY).fetchone():
             query_id, measurement.rounds, measurement.attempt_count = row
             return int(query_id)
     return None

@@ -103,6 +103,12 @@ def parse_arguments() -> argparse.Namespace:
         type=float,
         help="with --cluster, the Unix time at which full_grid.py inject starts its faults",
     )
+    add(
+        "--windows",
+        choices=["open", "closed"],
+        default="open",
+        help="whether most recent windows and panels include the concurrent writes",
+    )
     add("--traces", type=int, default=8, help="of each scenario's slowest queries")
     add = parser.add_argument_group("cluster").add_argument
     add(

@@ -1,8 +1,10 @@
 """Checks the full-size generator, and its decomposed oracle against a centralized one."""
 
 import json
+import math
 from collections import defaultdict
 from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 from fractions import Fraction
 from random import Random
 
@@ -16,7 +18,13 @@ from full_size.expected import write_queries
 from full_size.faults import FAULT_PLANS, FaultPlanner
 from full_size.fragments import list_node_tables, write_fragment
 from full_size.grid import GridOptions, define_grid, load_grid
-from full_size.history import HISTORY_TABLES, generate_fragment
+from full_size.history import HISTORY_TABLES, TIME_COLUMNS, generate_fragment
+from full_size.open_windows import (
+    append_written_rows,
+    check_answers,
+    is_within_bounds,
+    open_window,
+)
 from full_size.partials import (
     PARTIALS_FILE,
     compute_partials,
@@ -26,6 +34,7 @@ from full_size.partials import (
 from full_size.queries import list_variants
 from full_size.schedules import schedule_panels, schedule_queries, shift_timestamps
 from full_size.writes import TABLE_WEIGHTS, draw_factor_update, draw_write
+from measure import check_rows
 from mesh import Mesh
 
 OPTIONS = GridOptions(
@@ -99,12 +108,16 @@ def database(bundle):
     )
     random = Random(1)
     for table in sorted(TABLE_WEIGHTS.keys() - {"failure_model"}) * 12:
-        write = draw_write(grid, random, random.randrange(len(grid.names)), table)
-        values = write["sql"].removeprefix(f"INSERT INTO {table} ")
-        connection.execute(
-            f"INSERT INTO {table} SELECT *, '{write['node']}' FROM ({values})"
-        )
+        node = random.randrange(len(grid.names))
+        insert_rows(connection, draw_write(grid, random, node, table))
     return connection
+
+
+def insert_rows(database, write):
+    values = write["sql"].removeprefix(f"INSERT INTO {write['shape']} ")
+    database.execute(
+        f"INSERT INTO {write['shape']} SELECT *, '{write['node']}' FROM ({values})"
+    )
 
 
 def test_merged_partials_equal_centralized_answers(queries, database):
@@ -122,6 +135,77 @@ def test_merged_partials_equal_centralized_answers(queries, database):
     ] == []
     assert len({query["shape"] for query in selected}) >= 45
     assert sum(not rows for rows in answers.values()) <= 2
+
+
+def test_open_windows_must_include_exactly_the_permitted_writes(
+    bundle, queries, database, tmp_path
+):
+    grid, random = load_grid(bundle), Random(2)
+    first_write_time = datetime.now(UTC).replace(tzinfo=None) - timedelta(days=1)
+    opened = [open_window(query, first_write_time) for query in queries]
+    opened = [query for query in opened if query.get("has_open_window")]
+    assert len({query["shape"] for query in opened}) >= 20
+    snapshots = []
+    with database.cursor() as cursor:
+        cursor.begin()
+        for table, column in TIME_COLUMNS.items():
+            cursor.execute(
+                f"DELETE FROM {table} WHERE {column} >= ?", [first_write_time]
+            )
+        # The second batch has an unknown outcome.
+        for interval in [(1, 2), (3, math.inf), (5, 6)]:
+            for table in HISTORY_TABLES:
+                for node in range(len(grid.names)):
+                    write = draw_write(grid, random, node, table)
+                    insert_rows(cursor, write)
+                    append_written_rows(tmp_path, write, *interval)
+            snapshots.append(
+                [cursor.execute(query["sql"]).fetchall() for query in opened]
+            )
+        cursor.rollback()
+    # The snapshot, the query's interval, and whether it is right.
+    cases = [
+        (0, 2.5, 2.6, True),
+        (0, 4, 4.5, True),
+        (1, 4, 4.5, True),
+        (1, 2.5, 9, True),
+        (2, 7, 8, True),
+        (1, 2.5, 2.6, False),
+        (0, 7, 8, False),
+    ]
+    items = [
+        check_rows(query | {"sent_seconds": start, "received_seconds": end}, rows, 0)
+        for snapshot, start, end, _ in cases
+        for query, rows in zip(opened, snapshots[snapshot], strict=True)
+    ]
+    checked = iter(check_answers(bundle, tmp_path, first_write_time, items))
+    for *case, is_right in cases:
+        wrong_ids = [item["id"] for item in opened if next(checked).outcome == "WRONG"]
+        assert wrong_ids == [] if is_right else len(wrong_ids) >= 15, case
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        ([["a", 5, "1.50"]], True),
+        ([["a", 4, "2.00"], ["b", 9, None]], True),
+        ([["b", 9, None], ["a", 4, "2.00"]], False),
+        ([["a", 6, "1.50"]], False),
+        ([["a", 5, "10.00"]], False),
+        ([["a", 5, None]], False),
+        ([["a", 5, "1.50"], ["a", 5, "1.50"]], False),
+        ([["a", 5, "1.50"], ["b", 6, "1.00"]], False),
+        ([["a", 5, "1.50"], ["c", 9, "1.00"]], False),
+        ([], False),
+    ],
+)
+def test_bounds_check_groups_values_and_order(rows, expected):
+    definition = {
+        "sql": "ORDER BY 1",
+        "open_columns": ["key", "decreasing", "increasing"],
+    }
+    lower, upper = [["a", 5, "1.50"]], [["a", 3, "2.50"], ["b", 7, "1.00"]]
+    assert is_within_bounds(definition, rows, lower, upper) == expected
 
 
 def eliminate_all_variables(factors, target, evidence):

@@ -12,6 +12,7 @@ from pathlib import Path
 import duckdb
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 from answers import MAX_LISTED_ROW_COUNT, compute_digest, encode_rows
 from cluster import download_file
 from mesh import Mesh
@@ -28,6 +29,12 @@ from full_size.queries import Variant, list_variants
 SUM_ROOFLINE_NS = 1.2
 DOWNLOAD_THREAD_COUNT = 16
 SOCKET_TIMEOUT_SECONDS = 60
+HISTORY_PARTIALS_DIRECTORY = "history_partials"
+
+
+def get_history_partials_path(bundle: Path, variant: Variant) -> Path:
+    """The check of an open window merges these partial results with those of the written rows."""
+    return bundle / HISTORY_PARTIALS_DIRECTORY / f"{variant.id}.parquet"
 
 
 def download_archive(machine_url: str) -> zipfile.ZipFile:
@@ -138,8 +145,11 @@ def merge_partials(
 
 def write_queries(bundle: Path, machine_urls: list[str]) -> None:
     """Keeps an existing queries.jsonl."""
-    if (bundle / "queries.jsonl").exists():
+    queries_path = bundle / "queries.jsonl"
+    if queries_path.exists() and (bundle / HISTORY_PARTIALS_DIRECTORY).exists():
         return
+    queries_path.unlink(missing_ok=True)
+    (bundle / HISTORY_PARTIALS_DIRECTORY).mkdir(exist_ok=True)
     start_time = time.monotonic()
     grid, mesh = load_grid(bundle), Mesh(bundle / "topology.json")
     variants = list_variants(grid)
@@ -163,6 +173,11 @@ def write_queries(bundle: Path, machine_urls: list[str]) -> None:
             if variant.id in marginals
             else merge_partials(database, archives, variant)
         )
+        if "open_columns" in variant.definition:
+            pq.write_table(
+                read_partials(archives, variant.id),
+                get_history_partials_path(bundle, variant),
+            )
         nodes = list_required_nodes(grid, variant)
         query = {
             "id": variant.id,
@@ -181,7 +196,7 @@ def write_queries(bundle: Path, machine_urls: list[str]) -> None:
             )
         )
     (bundle / "queries.tmp").write_text("\n".join(lines) + "\n")
-    (bundle / "queries.tmp").rename(bundle / "queries.jsonl")
+    (bundle / "queries.tmp").rename(queries_path)
     print(
         f"Merged {len(lines)} expected answers in {time.monotonic() - start_time:.0f} s",
         flush=True,

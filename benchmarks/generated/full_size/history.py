@@ -21,7 +21,12 @@ from full_size.grid import (
     number_within_groups,
 )
 
-HISTORY_TABLES = ("readings", "faults", "switch_states")
+TIME_COLUMNS = {
+    "readings": "read_at",
+    "faults": "occurred_at",
+    "switch_states": "changed_at",
+}
+HISTORY_TABLES = tuple(TIME_COLUMNS)
 CAUSES = (
     "vegetation",
     "lightning",

@@ -10,6 +10,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -32,7 +33,9 @@ from full_size.clients import (
 )
 from full_size.faults import FAULT_PLANS, FaultPlanner, FaultSchedule
 from full_size.grid import HISTORY_END, Grid, load_grid
+from full_size.history import TIME_COLUMNS
 from full_size.injection import FaultInjector, check_start_time
+from full_size.open_windows import check_open_windows, open_window
 from full_size.schedules import (
     PREPARATION_SECONDS,
     SCREEN_COUNT,
@@ -45,11 +48,6 @@ from full_size.schedules import (
 from full_size.summary import format_progress, format_summary, list_misses
 from full_size.writes import TABLE_WEIGHTS
 
-TIME_COLUMNS = {
-    "readings": "read_at",
-    "faults": "occurred_at",
-    "switch_states": "changed_at",
-}
 WRITES_PER_SECOND_PER_PROCESS = 100
 QUERY_PROCESS_COUNT, SCREEN_PROCESS_COUNT = 2, 4
 DEFAULT_DURATION_SECONDS = 120
@@ -118,24 +116,24 @@ class ScenarioRunner:
             tempfile.mkdtemp(prefix="cutwise-results-")
         )
         self.output_directory.mkdir(parents=True, exist_ok=True)
-        self.all_queries = list(
+        self.stored_queries = list(
             map(json.loads, (bundle / "queries.jsonl").read_text().splitlines())
         )
-        self.queries = [
-            query
-            for query in self.all_queries
-            if query["class"] != "panel"
-            and (
-                not arguments.only
-                or {query["id"], query["shape"], query["class"]}.intersection(
-                    arguments.only
-                )
-            )
-        ]
-        if not self.queries and arguments.scenario != [back_office.SCENARIO_NAME]:
+        is_back_office = arguments.scenario == [back_office.SCENARIO_NAME]
+        if not self.select_queries(self.stored_queries) and not is_back_office:
             raise SystemExit(
                 f"--only {' '.join(arguments.only)} names no query, shape or class"
             )
+
+    def select_queries(self, queries: list[Record]) -> list[Record]:
+        """Returns the ad-hoc queries that --only names."""
+        names = self.arguments.only
+        return [
+            query
+            for query in queries
+            if query["class"] != "panel"
+            and (not names or {query["id"], query["shape"], query["class"]} & {*names})
+        ]
 
     def divide_writes(
         self, nodes: list[int], rate: float, table: str | None = None
@@ -167,20 +165,23 @@ class ScenarioRunner:
             storm_nodes, storm_rate, "faults"
         )
 
-    def list_query_schedules(self, name: str, duration: float) -> list[Schedule]:
+    def list_query_schedules(
+        self, name: str, all_queries: list[Record], duration: float
+    ) -> list[Schedule]:
         scenario = SCENARIOS[name]
         if not scenario.queries_per_minute:
             return []
         seed = 100 * self.arguments.seed + SCENARIO_NAMES.index(name)
+        selected = self.select_queries(all_queries)
         queries = schedule_queries(
-            self.queries, scenario.queries_per_minute, duration, seed, Random()
+            selected, scenario.queries_per_minute, duration, seed, Random()
         )
         schedules: list[Schedule] = [
             queries[index::QUERY_PROCESS_COUNT].copy
             for index in range(QUERY_PROCESS_COUNT)
         ]
         if selections := schedule_queries(
-            self.queries,
+            selected,
             scenario.selections_per_minute,
             duration,
             seed,
@@ -195,7 +196,7 @@ class ScenarioRunner:
                 partial(
                     schedule_panels,
                     self.grid,
-                    self.all_queries,
+                    all_queries,
                     screens,
                     duration,
                     first_shift,
@@ -203,16 +204,20 @@ class ScenarioRunner:
             )
         return schedules
 
-    def run_first_runs(self, output_path: Path, start_time: float) -> None:
+    def run_first_runs(
+        self, all_queries: list[Record], output_path: Path, start_time: float
+    ) -> None:
         time.sleep(max(0, start_time - time.monotonic()))
-        for query, *_ in group_by_shape(self.queries):
+        for query, *_ in group_by_shape(self.select_queries(all_queries)):
             if query["class"] == "selected":
                 continue
-            query = query | {"offset_seconds": time.monotonic() - start_time}
+            offset = time.monotonic() - start_time
+            query = query | {"offset_seconds": offset, "sent_seconds": offset}
             try:
                 measurement = measure_alone(self.cluster, query, reads_trace=True)
             except psycopg.Error as error:
                 measurement = Measurement(query, f"08001: {error}", 0)
+            query["received_seconds"] = time.monotonic() - start_time
             append_measurement(output_path, measurement)
             print(format_progress(measurement), flush=True)
 
@@ -374,28 +379,41 @@ class ScenarioRunner:
         initial_count = (
             self.count_written_rows() if scenario.queries_per_minute else None
         )
-        schedules = self.list_query_schedules(name, faults.duration_seconds)
+        # Written times are whole seconds, so those of earlier scenarios are less than this.
+        first_write_time = datetime.now(UTC).replace(
+            tzinfo=None, microsecond=0
+        ) + timedelta(seconds=1)
+        queries = self.stored_queries
+        if self.arguments.windows == "open":
+            queries = [open_window(query, first_write_time) for query in queries]
+        schedules = self.list_query_schedules(name, queries, faults.duration_seconds)
         schedules += [partial(schedule_loads, self.grid, faults.load_offsets)] * bool(
             faults.load_offsets
         )
-        with self.inject_faults(faults) as start_time:
-            client = Client(self.cluster, output_path, start_time, describe)
-            with (
-                run_clients(
-                    client,
-                    self.list_write_schedules(scenario, faults.storm_nodes),
-                    is_finite=False,
-                ),
-                run_clients(client, schedules, is_finite=True),
-            ):
-                if not scenario.queries_per_minute:
-                    self.run_first_runs(output_path, start_time)
-        if faults.faults:
-            print(
-                self.wait_for_recovery(start_time + faults.faults[-1].offset_seconds),
-                flush=True,
+        with tempfile.TemporaryDirectory(prefix="cutwise-writes-") as directory:
+            with self.inject_faults(faults) as start_time:
+                client = Client(
+                    self.cluster, output_path, start_time, describe, Path(directory)
+                )
+                with (
+                    run_clients(
+                        client,
+                        self.list_write_schedules(scenario, faults.storm_nodes),
+                        is_finite=False,
+                    ),
+                    run_clients(client, schedules, is_finite=True),
+                ):
+                    if not scenario.queries_per_minute:
+                        self.run_first_runs(queries, output_path, start_time)
+            if faults.faults:
+                repair_time = start_time + faults.faults[-1].offset_seconds
+                print(self.wait_for_recovery(repair_time), flush=True)
+            measurements = check_open_windows(
+                self.bundle,
+                Path(directory),
+                first_write_time,
+                read_measurements(output_path),
             )
-        measurements = read_measurements(output_path)
         if initial_count is not None:
             measurements.append(self.check_written_rows(initial_count, measurements))
         self.add_slowest_traces(output_path, measurements)

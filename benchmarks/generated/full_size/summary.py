@@ -104,7 +104,20 @@ def list_class_rows(measurements: list[Measurement]) -> Iterator[list[str]]:
     groups["Not counted as answerable: only one of two candidates was reachable"] = [
         item for item in measurements if item.query.get("has_current_copies")
     ]
-    return (format_class_row(title, items) for title, items in groups.items() if items)
+    for title, items in groups.items():
+        if items:
+            yield format_class_row(title, items)
+        if title in (CLASS_TITLES["recent"], "Panels"):
+            yield from list_window_rows(title, items)
+
+
+def list_window_rows(title: str, items: list[Measurement]) -> Iterator[list[str]]:
+    open_items = [item for item in items if item.query.get("has_open_window")]
+    closed_items = [item for item in items if not item.query.get("has_open_window")]
+    if open_items:
+        yield format_class_row(f"{title}, until now", open_items)
+        if closed_items:
+            yield format_class_row(f"{title}, closed", closed_items)
 
 
 def format_phase(item: Measurement, name: str) -> str:

@@ -1,4 +1,4 @@
-"""Draws the background writes. They add join values and variables, and scale factors. None changes an expected answer."""
+"""Draws the background writes. They add join values and variables, and scale factors. They change only the answers of open windows."""
 
 import functools
 import json
