@@ -27,6 +27,8 @@ REFRESH_INTERVAL_SECONDS = 5
 PREPARATION_SECONDS = 6
 # A panel whose previous refresh is unfinished needs a second connection.
 CONNECTIONS_PER_PANEL = 2
+# If the panels need further connections, all open at once, which takes seconds.
+PANEL_CONNECTION_LEAD_SECONDS = 4
 MICROSECONDS_PER_MILLISECOND = 1000
 MISSED_HOUR_COUNT, LOAD_RETRY_SECONDS = 4, 120
 
@@ -133,6 +135,7 @@ def schedule_panels(
         range(0, round(duration_seconds), REFRESH_INTERVAL_SECONDS)
     ):
         shift = 1 + (first_shift + refresh) % (MICROSECONDS_PER_MILLISECOND - 1)
+        lead_seconds = PANEL_CONNECTION_LEAD_SECONDS if refresh else 0.5
         texts = [shift_timestamps(panel, shift) for panel in panels]
         for screen, node in screen_nodes.items():
             for panel in Random(screen).sample(
@@ -146,6 +149,7 @@ def schedule_panels(
                     "class": "panel",
                     "node": grid.names[node],
                     "offset_seconds": offset,
+                    "lead_seconds": lead_seconds,
                 }
 
 
