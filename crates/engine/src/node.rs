@@ -1,11 +1,15 @@
 //! Starts and connects the components of one node.
 
+use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::SystemTime;
 
 use cutwise_catalog::{
     Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier, check_adoption, load_identity,
+};
+use cutwise_cluster::{
+    ExpiryClock, Member, MemberConfig, WallClock, build_store_configuration,
+    detect_unverified_joins,
 };
 use cutwise_inference::{InferenceCache, SectionStore, initialize_modulus};
 use cutwise_operators::{NodeResources, SpillDirectory};
@@ -13,37 +17,22 @@ use cutwise_query::{Admission, AdmissionLimits, Executor, ExecutorConfig};
 use cutwise_replicated::ReplicatedStore;
 use cutwise_storage::{Disk, Store};
 use cutwise_transport::{ClusterId, ClusterIdentity, Connector, Mesh, MeshConfig};
-use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
+use cutwise_types::{Error, NodeId, Result, SqlState};
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
-use crate::abandoned_transactions::{CommittingTransactions, resolve_abandoned_transactions};
+use crate::access::passwords::{create_decoy_verifier, derive_decoy_seed};
 use crate::activity::{SessionRegistry, serve_activity_requests};
-use crate::catalog_barrier::serve_catalog_barriers;
-use crate::diverged_tables::import_diverged_copies;
-use crate::dropped_tables::{
-    inspect_dropped_fragments, release_dropped_names, restore_freed_tables,
-};
-use crate::erasure::serve_erasure_requests;
-use crate::expiry_clock::ExpiryClock;
-use crate::membership::{
-    JoinState, cancel_abandoned_removals, detect_unverified_joins, refresh_initial_catalog,
-    serve_membership_requests, verify_upgraded_joins,
-};
-use crate::model_sections::maintain_model_sections;
-use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
-use crate::repeated_inserts::{RecentWriters, record_recent_writers};
-use crate::replica_controller::{build_store_configuration, run_replica_controller};
-use crate::retention::{SteadyTime, expire_rows_periodically};
+use crate::maintenance::diverged_tables::import_diverged_copies;
+use crate::maintenance::erasure::serve_erasure_requests;
+use crate::maintenance::model_sections::maintain_model_sections;
+use crate::maintenance::retention::expire_rows_periodically;
+use crate::maintenance::spill_space::ReclaimableStorage;
+use crate::query::unavailable_homes::UnavailableHomes;
 use crate::routing::serve_routed_writes;
-use crate::spill_space::ReclaimableStorage;
-use crate::table_locks::TableLocks;
-use crate::unavailable_homes::UnavailableHomes;
-
-/// Returns the microseconds since 1970-01-01 UTC. No protocol depends on it: it serves `now()`, row
-/// expiry and the order in which queries are served.
-pub type WallClock = Arc<dyn Fn() -> i64 + Send + Sync>;
+use crate::writes::repeated_inserts::{RecentWriters, record_recent_writers};
+use crate::writes::table_locks::TableLocks;
 
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -116,30 +105,30 @@ impl NodeConfig {
     }
 }
 
-/// A running node. Clones share it.
+/// A running node: a [`Member`] of the cluster, to which it dereferences, that also runs SQL.
+/// Clones share it.
 #[derive(Clone)]
 pub struct Node {
+    member: Member,
     pub config: Arc<NodeConfig>,
-    pub mesh: Mesh,
-    pub catalog: Catalog,
-    pub store: Store,
     pub(crate) replicated: Arc<ReplicatedStore>,
     pub executor: Executor,
     pub resources: NodeResources,
-    /// Cancelling it stops every task of the node at once, as a crash does.
-    pub shutdown: CancellationToken,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) start_time: tokio::time::Instant,
     pub(crate) admission: Arc<Admission>,
     pub(crate) table_locks: Arc<TableLocks>,
-    pub(crate) committing_transactions: CommittingTransactions,
     pub(crate) sessions: Arc<SessionRegistry>,
-    pub(crate) steady_time: SteadyTime,
     pub(crate) recent_writers: Arc<RecentWriters>,
     pub(crate) unavailable_homes: Arc<UnavailableHomes>,
-    pub(crate) join_state: Arc<JoinState>,
-    /// Whether a majority of the voters has confirmed the catalog since this process started.
-    pub(crate) has_refreshed_catalog: Arc<AtomicBool>,
+}
+
+impl Deref for Node {
+    type Target = Member;
+
+    fn deref(&self) -> &Member {
+        &self.member
+    }
 }
 
 impl Node {
@@ -230,69 +219,36 @@ impl Node {
             inference_cache.clone(),
             shutdown.clone(),
         );
-        let node = Self {
-            sessions: SessionRegistry::new(config.node, config.seed, &resources.memory),
-            config: Arc::new(config),
+        let member_config = MemberConfig {
+            genesis: config.genesis.clone(),
             mesh,
             catalog,
             store,
+            wall_clock: config.wall_clock.clone(),
+            has_unverified_joins,
+        };
+        let node = Self {
+            member: Member::start(member_config, shutdown),
+            sessions: SessionRegistry::new(config.node, config.seed, &resources.memory),
+            config: Arc::new(config),
             replicated,
             executor,
             resources,
-            shutdown,
             disk: disk.clone(),
             start_time: tokio::time::Instant::now(),
             admission,
             table_locks: Arc::default(),
-            steady_time: SteadyTime::default(),
-            join_state: Arc::default(),
             recent_writers: Arc::default(),
             unavailable_homes: Arc::default(),
-            committing_transactions: Arc::default(),
-            has_refreshed_catalog: Arc::default(),
         };
-        if has_unverified_joins {
-            *node.join_state.unverified_nodes.lock() =
-                node.catalog.get_snapshot().retired_nodes.clone();
-            node.spawn_task(verify_upgraded_joins(node.clone()));
-        }
-        node.spawn_task(run_replica_controller(node.clone()));
-        node.spawn_task(serve_membership_requests(node.clone()));
         node.spawn_task(serve_activity_requests(node.clone()));
         node.spawn_task(serve_routed_writes(node.clone()));
         node.spawn_task(record_recent_writers(node.clone()));
-        node.spawn_task(cancel_abandoned_removals(node.clone()));
-        node.spawn_task(refresh_initial_catalog(node.clone()));
-        node.spawn_task(release_dropped_names(node.clone()));
-        node.spawn_task(inspect_dropped_fragments(node.clone()));
-        node.spawn_task(restore_freed_tables(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));
         node.spawn_task(import_diverged_copies(node.clone()));
-        node.spawn_task(serve_catalog_barriers(node.clone()));
-        node.spawn_task(resolve_abandoned_transactions(node.clone()));
         node.spawn_task(serve_erasure_requests(node.clone(), inference_cache.clone()));
         node.spawn_task(maintain_model_sections(node.clone(), inference_cache));
         Ok(node)
-    }
-
-    pub fn get_id(&self) -> NodeId {
-        self.config.node
-    }
-
-    pub fn get_name(&self) -> String {
-        self.mesh.get_topology().get_name(self.get_id()).to_owned()
-    }
-
-    /// Waits until this node reaches all of `nodes` and knows that their fragments are readable.
-    pub async fn wait_until_readable(&self, nodes: &NodeSet) {
-        let mut link_states = self.mesh.watch_link_state();
-        let _ = link_states
-            .wait_for(|state| {
-                nodes.is_subset(
-                    &state.get_reachable_nodes().difference(state.get_unreadable_nodes()),
-                )
-            })
-            .await;
     }
 
     /// Opens a session for `user`, whom the caller has authenticated.
@@ -306,10 +262,5 @@ impl Node {
             Some(role) => role.verifier.clone(),
             None => create_decoy_verifier(user, derive_decoy_seed(&self.config.genesis)),
         }
-    }
-
-    /// Runs `task` until the node shuts down.
-    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        cutwise_runtime::spawn_task(&self.shutdown, task);
     }
 }

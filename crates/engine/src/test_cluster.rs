@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::passwords::create_decoy_verifier;
+use crate::access::passwords::create_decoy_verifier;
 use crate::{Node, NodeConfig, Session, StatementResult, create_genesis};
 
 /// 2025-01-01 00:00:00 UTC, in microseconds.
@@ -131,7 +131,7 @@ impl TestCluster {
 
     /// Starts an added or replaced node with the topology that node 0 shows.
     pub async fn start_joining_node(&self, node: NodeId) -> Result<()> {
-        let mesh = self.get_node(NodeId(0)).expect("node 0 is running").mesh;
+        let mesh = self.get_node(NodeId(0)).expect("node 0 is running").mesh.clone();
         self.set_cluster_id(node, mesh.get_identity().get_id());
         self.start_new_node(node, mesh.get_topology()).await
     }
@@ -179,7 +179,7 @@ impl TestCluster {
             .flat_map(|machine| &machine.process)
             .map(|(node, _)| node.clone())
             .collect();
-        let running_nodes = nodes.iter().map(Node::get_id).collect();
+        let running_nodes = nodes.iter().map(|node| node.get_id()).collect();
         for node in nodes {
             node.wait_until_readable(&running_nodes).await;
         }

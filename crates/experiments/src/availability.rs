@@ -196,7 +196,7 @@ async fn run_statement(
     node: NodeId,
     sql: &str,
 ) -> Option<cutwise_types::Result<StatementResult>> {
-    let shutdown = cluster.get_node(node)?.shutdown;
+    let shutdown = cluster.get_node(node)?.shutdown.clone();
     let statement = cluster.get_pause_switch(node).control_future(cluster.run_sql(node, sql));
     let result = shutdown.run_until_cancelled(tokio::time::timeout(QUERY_TIMEOUT, statement)).await;
     result.filter(|_| !shutdown.is_cancelled())?.ok()

@@ -151,7 +151,7 @@ impl Clients {
 
     /// Returns `None` if the node is down or crashes.
     pub async fn run_write(&self, node: NodeId, change: Change) -> Option<Result<()>> {
-        let store = self.find_serving_node(node)?.store;
+        let store = self.find_serving_node(node)?.store.clone();
         let start_time = self.record_time();
         let (number, writer) = {
             let mut history = self.history.lock();

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use tokio::time::Instant;
 
 use super::{ActivityFilter, ActivityReport};
-use crate::settings::{APPLICATION_NAME, IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT};
+use crate::session::settings::{APPLICATION_NAME, IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT};
 use crate::{ResultSet, Session, TransactionStatus};
 
 impl Session {

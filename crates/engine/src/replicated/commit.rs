@@ -16,13 +16,13 @@ use cutwise_types::{Error, Result, SqlState, TableId, TableSchema};
 use tokio::time::{Instant, timeout};
 
 use crate::Session;
-use crate::commit::{Progress, find_committed_table};
-use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::dml::check_not_null;
-use crate::redefinitions::keeps_names;
-use crate::settings::UNAVAILABLE_TIMEOUT;
-use crate::upsert::upsert_rows;
-use crate::write_set::TableWrites;
+use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::schema::redefinitions::keeps_names;
+use crate::session::settings::UNAVAILABLE_TIMEOUT;
+use crate::writes::commit::{Progress, find_committed_table};
+use crate::writes::dml::check_not_null;
+use crate::writes::upsert::upsert_rows;
+use crate::writes::write_set::TableWrites;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_STAGING_COUNT: usize = 8;

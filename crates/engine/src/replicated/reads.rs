@@ -8,7 +8,7 @@ use cutwise_segment::TableSnapshot;
 use cutwise_types::{NodeSet, Result, TableId};
 
 use crate::Session;
-use crate::settings::UNAVAILABLE_TIMEOUT;
+use crate::session::settings::UNAVAILABLE_TIMEOUT;
 
 impl Session {
     /// Returns the versions of the snapshot that the transaction reads, if it has one.

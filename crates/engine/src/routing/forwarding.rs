@@ -15,9 +15,11 @@ use parking_lot::Mutex;
 
 use super::channel::{Channel, StepTiming};
 use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
-use crate::commit::{MAX_QUOTED_CHARACTERS, describe_unknown_outcome, find_committed_table};
-use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::settings::UNAVAILABLE_TIMEOUT;
+use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::session::settings::UNAVAILABLE_TIMEOUT;
+use crate::writes::commit::{
+    MAX_QUOTED_CHARACTERS, describe_unknown_outcome, find_committed_table,
+};
 use crate::{Session, StatementResult};
 
 /// Converting fewer bytes costs less than the switch to another thread.

@@ -16,8 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::channel::Outage;
 use super::forwarding::decode_rows;
 use super::protocol::Request;
-use crate::dml::{iter_row_ids, project_returning};
-use crate::settings::UNAVAILABLE_TIMEOUT;
+use crate::session::settings::UNAVAILABLE_TIMEOUT;
+use crate::writes::dml::{iter_row_ids, project_returning};
 use crate::{Node, Session};
 
 const CONCURRENT_FETCH_COUNT: usize = 4;

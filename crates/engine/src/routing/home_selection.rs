@@ -6,9 +6,9 @@ use cutwise_types::{Column, Error, NodeId, NodeSet, Result, SqlState, TableSchem
 
 use crate::Session;
 use crate::binding::CATALOG_REFRESH_TIMEOUT;
-use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::settings::{HOME, SCOPE};
-use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
+use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::session::settings::{HOME, SCOPE};
+use crate::session::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
 
 /// `name` is a value of `cutwise.home`.
 pub fn find_home_node(catalog: &CatalogSnapshot, name: &str) -> Result<Option<NodeId>> {

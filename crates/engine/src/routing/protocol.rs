@@ -15,7 +15,7 @@ use cutwise_types::{Error, NodeId, Result, SqlState, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::home_change::HomeChange;
-use crate::readable_nodes::{ExcludedHomes, SeenNodes};
+use crate::query::readable_nodes::{ExcludedHomes, SeenNodes};
 
 /// A remote session rolls back after this long without a message.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(60);

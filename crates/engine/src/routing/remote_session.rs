@@ -10,13 +10,15 @@ use cutwise_types::{Column, Error, Result, TableId, TableSchema, Value};
 use super::forwarding::{check_reply_size, decode_rows, encode_rows};
 use super::home_change::ChangeOutput;
 use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
-use crate::commit::{Progress, convert_damage_error};
-use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::login::Login;
-use crate::readable_nodes::NodeSelection;
+use crate::access::login::Login;
+use crate::query::readable_nodes::NodeSelection;
+use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::session::run_until_interrupted;
-use crate::settings::{IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, ISOLATION_LEVEL, Settings};
-use crate::transaction::Transaction;
+use crate::session::settings::{
+    IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, ISOLATION_LEVEL, Settings,
+};
+use crate::session::transaction::Transaction;
+use crate::writes::commit::{Progress, convert_damage_error};
 use crate::{Command, Session, TransactionStatus};
 
 impl Session {

@@ -17,8 +17,8 @@ use cutwise_types::{Error, NodeSet, Result, SnapshotId, SqlState, TableId};
 
 pub(crate) use self::restore_points::{expire_restore_points, needs_restore_point_expiry};
 pub(crate) use self::usage::RestorePointReports;
-use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::settings::{SCOPE, UNAVAILABLE_TIMEOUT};
+use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::session::settings::{SCOPE, UNAVAILABLE_TIMEOUT};
 use crate::{Session, StatementResult};
 
 pub struct TransactionSnapshot {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot, RestorePointChange, SnapshotContents};
+use cutwise_cluster::{ExpiryClock, MICROSECONDS_PER_MINUTE, read_wall_clock, run_catalog_barrier};
 use cutwise_query::format_node_names;
 use cutwise_sql::{OutputColumn, Query, RestorePointAction};
 use cutwise_types::{Batch, Error, Interval, NodeSet, Result, SnapshotId, SqlState, Value};
@@ -15,10 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::activity::ActivityFilter;
 use crate::binding::CATALOG_REFRESH_TIMEOUT;
-use crate::catalog_barrier::run_catalog_barrier;
-use crate::expiry_clock::{ExpiryClock, MICROSECONDS_PER_MINUTE};
-use crate::membership::read_wall_clock;
-use crate::settings::UNAVAILABLE_TIMEOUT;
+use crate::session::settings::UNAVAILABLE_TIMEOUT;
 use crate::{Node, ResultSet, Session};
 
 const MAX_NAME_BYTES: usize = 63;

@@ -7,7 +7,7 @@ use cutwise_types::NodeId;
 
 use super::operations::convert_to_milliseconds;
 use super::{TableBuilder, Timestamp};
-use crate::bind_context::SessionContext;
+use crate::binding::bind_context::SessionContext;
 use crate::{Node, QueryReport, TransactionStatus};
 
 pub fn list_queries(node: &Node, context: &SessionContext) -> CatalogRelation {
@@ -78,7 +78,7 @@ pub fn list_sessions(context: &SessionContext) -> CatalogRelation {
 }
 
 pub fn list_settings(context: &SessionContext) -> CatalogRelation {
-    TableBuilder::new(crate::settings::list_definitions())
+    TableBuilder::new(crate::session::settings::list_definitions())
         .add_column("name", |setting| setting.name.to_owned())
         .add_column("setting", |setting| {
             context.settings.get_value(setting.name).ok().map(str::to_owned)

@@ -12,9 +12,9 @@ use cutwise_types::{
 use super::TableBuilder;
 use super::operations::join_names;
 use super::schema::describe_table_constraints;
-use crate::bind_context::SessionContext;
-use crate::passwords::format_verifier;
-use crate::retention::may_lack_unit;
+use crate::access::passwords::format_verifier;
+use crate::binding::bind_context::SessionContext;
+use crate::maintenance::retention::may_lack_unit;
 
 #[derive(Default)]
 struct Definition<'a> {

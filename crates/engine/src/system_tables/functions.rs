@@ -10,8 +10,8 @@ use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, Value};
 
 use super::objects::{compute_oid, list_roles};
 use super::schema::{describe_columns, describe_constraints, format_names};
-use crate::bind_context::SessionContext;
-use crate::settings::find_definition;
+use crate::binding::bind_context::SessionContext;
+use crate::session::settings::find_definition;
 
 pub static CATALOG_FUNCTIONS: LazyLock<Vec<CatalogFunction>> = LazyLock::new(|| {
     parse_catalog_functions(include_str!("functions.sql")).expect("functions.sql is valid")

@@ -4,7 +4,7 @@ use cutwise_sql::CatalogRelation;
 
 use super::TableBuilder;
 use crate::NodeHealth;
-use crate::bind_context::SessionContext;
+use crate::binding::bind_context::SessionContext;
 
 pub fn list_cluster_metrics(context: &SessionContext) -> CatalogRelation {
     context.requested_activity.lock().includes_health |= !context.is_describing_view;

@@ -27,7 +27,7 @@ pub use self::functions::{CATALOG_FUNCTIONS, build_internal_call};
 pub use self::objects::list_objects;
 pub use self::trace::{call_trace_function, find_trace_function};
 use crate::Node;
-use crate::bind_context::SessionContext;
+use crate::binding::bind_context::SessionContext;
 
 /// The query of each view, by schema and name.
 static COMPATIBILITY_VIEWS: LazyLock<BTreeMap<(&str, &str), &str>> = LazyLock::new(|| {

@@ -8,7 +8,7 @@ use cutwise_types::NodeId;
 
 use super::TableBuilder;
 use crate::Node;
-use crate::bind_context::SessionContext;
+use crate::binding::bind_context::SessionContext;
 
 pub fn list_nodes(node: &Node, context: &SessionContext) -> CatalogRelation {
     let (catalog, state) = (&context.catalog, context.node_selection.get_link_state(node));

@@ -4,7 +4,7 @@ use cutwise_sql::CatalogRelation;
 use cutwise_types::NodeSet;
 
 use super::{TableBuilder, Timestamp};
-use crate::bind_context::SessionContext;
+use crate::binding::bind_context::SessionContext;
 
 pub fn list_restore_points(context: &SessionContext) -> CatalogRelation {
     let catalog = &context.catalog;

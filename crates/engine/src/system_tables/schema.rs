@@ -10,7 +10,7 @@ use super::objects::{FIRST_SYSTEM_TABLE_OID, compute_oid, format_function_prefix
 use super::operations::join_names;
 use super::{Oid, SYSTEM_TABLES, TableBuilder};
 use crate::Node;
-use crate::bind_context::SessionContext;
+use crate::binding::bind_context::SessionContext;
 
 /// The name and OID of a column's relation, its one-based position, and the column.
 type ColumnDescription<'a> = ((&'a str, i64), i64, ColumnSchema);
@@ -136,7 +136,7 @@ fn describe_view(context: &SessionContext, name: &str) -> Option<Vec<ColumnSchem
         return None;
     }
     let context = SessionContext { is_describing_view: true, ..context.clone() };
-    let columns = crate::renames::describe_view(&context, name).ok()?.into_iter();
+    let columns = crate::schema::renames::describe_view(&context, name).ok()?.into_iter();
     Some(columns.map(convert_output_column).collect())
 }
 

@@ -8,7 +8,7 @@ use cutwise_trace::{Microseconds, QueryTrace, Shares};
 use cutwise_types::{Error, NodeId, Result, SqlState, Value};
 
 use super::TableBuilder;
-use crate::bind_context::SessionContext;
+use crate::binding::bind_context::SessionContext;
 
 type TracedQuery = (QueryRecord, Arc<QueryTrace>);
 type BuildTable = fn(Option<&TracedQuery>) -> CatalogRelation;

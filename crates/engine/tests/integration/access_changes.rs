@@ -64,7 +64,7 @@ async fn role_can_log_in_once_the_rows_of_its_transaction_are_visible() {
     let migration = "CREATE ROLE analyst PASSWORD 'first'; INSERT INTO counters VALUES (2)";
     let check = async {
         wait_for_migration_row(&cluster, NodeId(0)).await;
-        let catalog = cluster.get_node(NodeId(0)).unwrap().catalog;
+        let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.clone();
         catalog.refresh_after_interruption().await;
         assert!(catalog.get_snapshot().roles.contains_key("analyst"));
     };

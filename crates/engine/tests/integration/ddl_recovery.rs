@@ -86,7 +86,7 @@ async fn migration_stays_undecided_while_a_forced_recovery_may_have_omitted_its_
 #[tokio::test(start_paused = true)]
 async fn forced_removal_that_fails_leaves_a_migration_undecided() {
     let cluster = start_grid_with_row().await;
-    let catalog = cluster.get_node(NodeId(0)).unwrap().catalog;
+    let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.clone();
     let candidate = catalog.get_snapshot().get_candidates(HOME)[0];
     crash_with_unconfirmed_write(&cluster, MIGRATION).await;
     cluster.crash_node(candidate);

@@ -370,7 +370,7 @@ async fn large_intent_survives_checkpoints_and_reaches_a_replica_with_an_empty_d
     // The home logs its intent, and learns of the outcome only after its replicas.
     let interrupt = async {
         wait_for_undecided_write(&cluster, home).await;
-        let store = cluster.get_node(home).unwrap().store;
+        let store = cluster.get_node(home).unwrap().store.clone();
         while store.get_own_status().tables[0].row_count == 40_000 {
             sleep(Duration::from_millis(1)).await;
         }

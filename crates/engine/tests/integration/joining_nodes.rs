@@ -238,7 +238,7 @@ async fn an_unstarted_node_refuses_ddl_that_left_out_its_seeded_rows() {
             cluster.start_joining_node(node).await.unwrap();
         }
         sleep(10 * SECOND).await;
-        let catalog = cluster.get_node(NEW_NODE).unwrap().catalog;
+        let catalog = cluster.get_node(NEW_NODE).unwrap().catalog.clone();
         let error = timeout(SECOND, catalog.wait_for_seed_error()).await.expect(ddl);
         assert!(error.message.contains("another position or definition"), "{error}");
         let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot();

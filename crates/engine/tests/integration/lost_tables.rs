@@ -147,7 +147,7 @@ async fn copies_that_applied_a_discarded_drop_store_the_table_again() {
             sleep(delay * SECOND).await;
             check_script(cluster, "0: DROP TABLE events => DROP TABLE").await;
             sleep(30 * SECOND).await;
-            let store = cluster.get_node(LOST_NODE).unwrap().store;
+            let store = cluster.get_node(LOST_NODE).unwrap().store.clone();
             let rows = store.get_local_snapshot(LOST_NODE, cluster.genesis.tables["events"].id);
             assert_eq!(rows.unwrap().count_live_rows(), 0);
         };

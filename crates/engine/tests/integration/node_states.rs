@@ -28,7 +28,7 @@ pub fn block_link(cluster: &TestCluster, first: u16, second: u16) {
 }
 
 async fn accepts_clients(cluster: &TestCluster, index: u16) -> bool {
-    let catalog = cluster.get_node(NodeId(index)).unwrap().catalog;
+    let catalog = cluster.get_node(NodeId(index)).unwrap().catalog.clone();
     timeout(30 * SECOND, catalog.wait_until_synchronized()).await.is_ok()
 }
 
@@ -196,7 +196,7 @@ async fn force_removes_no_nodes_that_may_still_take_writes() {
 async fn a_resumed_node_learns_of_a_dropped_role_before_a_login() {
     let cluster = start_ring().await;
     cluster.run_sql(NodeId(0), "CREATE ROLE analyst PASSWORD 'a passphrase'").await.unwrap();
-    let catalog = cluster.get_node(NodeId(3)).unwrap().catalog;
+    let catalog = cluster.get_node(NodeId(3)).unwrap().catalog.clone();
     catalog.refresh_after_interruption().await;
     cluster.get_pause_switch(NodeId(3)).set_paused(true);
     sleep(3 * SECOND).await;
@@ -237,7 +237,7 @@ async fn known_bug_cut_off_node_keeps_a_dropped_role() {
     cluster.network.isolate_node(NodeId(3));
     sleep(10 * SECOND).await;
     cluster.run_sql(NodeId(0), "DROP ROLE analyst").await.unwrap();
-    let catalog = cluster.get_node(NodeId(3)).unwrap().catalog;
+    let catalog = cluster.get_node(NodeId(3)).unwrap().catalog.clone();
     catalog.refresh_after_interruption().await;
     assert!(!catalog.get_snapshot().roles.contains_key("analyst"), "the dropped role can log in");
 }

@@ -159,7 +159,7 @@ async fn waiting_query_is_bound_again_only_for_the_views_that_it_reads() {
     };
     // SQL refuses to replace a view while a node is cut off.
     let replace_view = async |name: &str, offset: usize| {
-        let catalog = cluster.get_node(NodeId(1)).unwrap().catalog;
+        let catalog = cluster.get_node(NodeId(1)).unwrap().catalog.clone();
         let mut view = catalog.get_snapshot().views[name].clone();
         view.query_sql = format!("SELECT count(*) + {offset} AS n FROM small");
         catalog.propose(CatalogChange::CreateView { view, or_replace: true }).await.unwrap();

@@ -156,7 +156,7 @@ async fn replaced_node_reports_the_rows_that_it_lacks_of_a_dead_node() {
     for node in [NodeId(0), NodeId(2)] {
         start_on_empty_disk(&cluster, node).await;
         cluster.wait_until_ready().await;
-        let store = cluster.get_node(node).unwrap().store;
+        let store = cluster.get_node(node).unwrap().store.clone();
         assert!(matches!(store.list_unreported_replicas()[..], [(NodeId(1), 1..)]));
         while store.list_unreported_replicas() != [(NodeId(1), 0)] {
             sleep(SECOND / 10).await;

@@ -361,7 +361,8 @@ impl Operations<'_> {
     async fn check_final_state(&mut self) -> Result<(), String> {
         let clients = self.scenario.clients.clone();
         self.scenario.finish_statements().await?;
-        let catalog = clients.cluster.get_node(FIRST_NODE).ok_or("the first node is down")?.catalog;
+        let catalog =
+            clients.cluster.get_node(FIRST_NODE).ok_or("the first node is down")?.catalog.clone();
         retry_statement(|| async { Some(catalog.refresh().await.map(drop)) }).await?;
         self.follow_topology().await?;
         self.scenario.empty_nodes = NodeSet::new();
