@@ -19,7 +19,7 @@ impl Session {
         {
             return Err(Error::unsupported("ALTER CLUSTER in a transaction"));
         }
-        let (change, node) = (&mut self.cluster_change, &self.node);
+        let (change, node) = (&mut self.statement.attempt.cluster_change, &self.node);
         match statement {
             Statement::DeclareLost { node_names, is_forced } => {
                 change.declare_nodes_lost(node, &node_names, is_forced).await?
@@ -37,7 +37,7 @@ impl Session {
 
     /// Reports how far an `ALTER CLUSTER` got that ended with `result`, even if it was cancelled.
     pub(crate) fn finish_cluster_change<T>(&mut self, result: Result<T>) -> Result<T> {
-        let mut change = std::mem::take(&mut self.cluster_change);
+        let mut change = std::mem::take(&mut self.statement.attempt.cluster_change);
         self.notices.append(&mut change.notices);
         self.warnings.append(&mut change.warnings);
         result.map_err(|error| change.classify_error(error))

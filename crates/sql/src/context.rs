@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cutwise_algebra::Plan;
 use cutwise_expression::Expr;
 use cutwise_types::{
-    Batch, DataType, Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema, TimeZone,
-    Value, ViewEnvironment,
+    Batch, DataType, Error, NodeId, NodeSet, Result, RetryCause, SqlState, TableId, TableSchema,
+    TimeZone, Value, ViewEnvironment,
 };
 
 use crate::{CatalogFunction, OutputColumn, ParsedStatement, Privilege, Statement};
@@ -175,8 +175,6 @@ pub struct Description {
 }
 
 impl Description {
-    pub const CHANGED_RESULT_MESSAGE: &str = "cached plan must not change result type";
-
     /// Fails if a table was changed so that `statement` no longer has the described result columns.
     pub fn check_result_types(&self, statement: &Statement) -> Result<()> {
         // A parameter whose type was inferred has no modifier, and removes that of its expression.
@@ -192,6 +190,7 @@ impl Description {
         if described.len() == current.len() && described.iter().zip(&current).all(is_unchanged) {
             return Ok(());
         }
-        Err(Error::new(SqlState::UNSUPPORTED, Self::CHANGED_RESULT_MESSAGE))
+        Err(Error::new(SqlState::UNSUPPORTED, "cached plan must not change result type")
+            .with_retry_cause(RetryCause::ChangedResultType))
     }
 }

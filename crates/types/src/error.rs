@@ -126,6 +126,18 @@ pub struct Error {
     pub state: SqlState,
     pub message: String,
     pub restricted_detail: Option<Box<RestrictedDetail>>,
+    /// It describes the statement of the node that raised the error, and so does not cross links.
+    #[serde(skip)]
+    pub retry_cause: Option<RetryCause>,
+}
+
+/// Why a statement that has failed before any lasting effect may succeed if it is bound again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetryCause {
+    /// The catalog has changed since the binding. The session binds the statement again.
+    OutdatedBinding,
+    /// A prepared statement now has other result types. The client must prepare it again.
+    ChangedResultType,
 }
 
 /// Stored values that only a reader of `table` may see. Displaying the error leaves them out.
@@ -137,7 +149,11 @@ pub struct RestrictedDetail {
 
 impl Error {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: message.into(), restricted_detail: None }
+        Self { state, message: message.into(), restricted_detail: None, retry_cause: None }
+    }
+
+    pub fn with_retry_cause(self, cause: RetryCause) -> Self {
+        Self { retry_cause: Some(cause), ..self }
     }
 
     pub fn with_restricted_detail(self, table: TableId, text: String) -> Self {

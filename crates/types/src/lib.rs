@@ -35,7 +35,7 @@ pub use block_cache::{BlockCacheScope, CachingAllocator};
 pub use column::{Column, ColumnData, NULL_INDEX};
 pub use compare::{canonicalize_float, compare_floats, compare_rows, compare_texts};
 pub use data_type::DataType;
-pub use error::{Error, Result, SqlState};
+pub use error::{Error, Result, RetryCause, SqlState};
 pub use exact_float::{
     ExactFloat, FloatFormat, create_float_overflow_error, decompose_float, is_negative_zero,
 };

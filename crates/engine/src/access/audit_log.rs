@@ -62,7 +62,7 @@ impl Session {
 
     /// A message may quote a value of any length, or the part of the statement that was redacted.
     fn summarize_error(&self, error: &Error) -> Error {
-        match self.statement_text.ends_with(REDACTION_MARKER) {
+        match self.statement.text.ends_with(REDACTION_MARKER) {
             true => Error::new(error.state, REDACTION_MARKER.trim_start()),
             false => Error::new(error.state, shorten_text(&error.message, MAX_MESSAGE_CHARACTERS)),
         }
@@ -70,7 +70,7 @@ impl Session {
 
     fn log_outcome(&self, error: Option<&Error>, duration: Duration) {
         let Some(login) = &self.login else { return };
-        let (user, statement) = (&*login.user, &*self.statement_text);
+        let (user, statement) = (&*login.user, &*self.statement.text);
         let duration_ms = duration.as_millis() as u64;
         match error {
             Some(Error { state: SqlState::INSUFFICIENT_PRIVILEGE, message, .. }) => {

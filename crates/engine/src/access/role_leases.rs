@@ -114,27 +114,21 @@ impl Node {
 }
 
 impl Session {
-    /// Marks the binding as outdated if the confirmed catalog has other privileges.
+    /// Restarts the statement if the confirmed catalog has other privileges.
     pub(crate) async fn confirm_statement_access(&mut self, statement: &Statement) -> Result<()> {
         // The client's node has confirmed a routed statement.
         let access = classify_access(statement).filter(|_| self.routed_binding.is_none());
         let Some(access) = access else { return Ok(()) };
         self.confirm_role(access).await?;
-        let (earlier, current) = (&self.bound_catalog, self.node.catalog.get_snapshot());
-        if current.version != earlier.version
-            && (current.roles != earlier.roles || current.access != earlier.access)
-        {
-            self.is_binding_outdated = true;
-            let message = "the privileges changed during the statement";
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
-        }
-        Ok(())
+        self.check_bound_privileges()
     }
 
     /// A transaction may have stayed open since before the revocation of its role.
     pub(crate) async fn confirm_commit_access(&mut self) -> Result<()> {
         let mut tables = self.transaction.writes.tables.values();
-        if self.is_whole_transaction || tables.all(|writes| writes.get_deleted_rows().is_empty()) {
+        if self.statement.is_whole_transaction
+            || tables.all(|writes| writes.get_deleted_rows().is_empty())
+        {
             return Ok(());
         }
         self.confirm_role(RowAccess::Modify).await

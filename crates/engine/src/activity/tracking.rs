@@ -10,6 +10,7 @@ use futures::FutureExt;
 use tokio::time::Instant;
 
 use super::{ActivityFilter, ActivityReport};
+use crate::session::StatementContext;
 use crate::session::settings::{APPLICATION_NAME, IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT};
 use crate::{ResultSet, Session, TransactionStatus};
 
@@ -27,11 +28,10 @@ impl Session {
         self.entry.state.lock().client_address
     }
 
-    pub(crate) fn record_statement_start(&mut self, text: Arc<str>) {
+    /// Replaces the [`StatementContext`], and shows `text` as the running statement.
+    pub(crate) fn begin_statement(&mut self, text: Arc<str>) {
         let timestamp = (self.node.config.wall_clock)();
-        self.statement_text = text.clone();
-        self.statement_number += 1;
-        self.statement_start_time = Instant::now();
+        self.statement = StatementContext::new(self.statement.number + 1, text.clone());
         let mut state = self.entry.state.lock();
         (state.statement_text, state.statement_timestamp) = (text, Some(timestamp));
         state.transaction_timestamp = self.transaction.start_time.or(Some(timestamp));
@@ -50,12 +50,12 @@ impl Session {
     pub(crate) fn describe_statement(&self) -> QueryOrigin {
         QueryOrigin {
             process_id: self.entry.process_id,
-            statement_number: self.statement_number,
-            sql: self.statement_text.clone(),
+            statement_number: self.statement.number,
+            sql: self.statement.text.clone(),
             role_name: self.entry.role_name.clone(),
             is_plan_visible: false,
             export_progress: Default::default(),
-            start_time: self.statement_start_time,
+            start_time: self.statement.start_time,
             start_timestamp: self.entry.state.lock().statement_timestamp.unwrap_or_default(),
         }
     }
@@ -113,7 +113,7 @@ impl Session {
         match self.check_interruption() {
             Err(error) if !rows.has_committed_changes => {
                 self.cursors.retain(|name, _| Some(name) != rows.cursor_name.as_ref());
-                self.record_outcome(Err(error), self.statement_start_time)
+                self.record_outcome(Err(error), self.statement.start_time)
             }
             _ => Ok(()),
         }

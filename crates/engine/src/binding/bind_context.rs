@@ -1,8 +1,8 @@
 //! What the binder sees of a session.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::{CatalogSnapshot, SnapshotContents};
@@ -15,10 +15,10 @@ use cutwise_sql::{
 use cutwise_types::{
     Batch, Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema, TimeZone,
 };
-use parking_lot::Mutex;
 
+use super::Dependencies;
 use crate::Node;
-use crate::activity::{ActivityFilter, ActivityReport};
+use crate::activity::ActivityReport;
 use crate::query::readable_nodes::NodeSelection;
 use crate::routing::find_home_node;
 use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
@@ -40,19 +40,10 @@ pub struct SessionContext {
     pub is_catalog_current: bool,
     /// Whether no node can have joined without this node's knowledge.
     pub knows_all_nodes: bool,
-    /// The names of the views that the binder has resolved.
-    pub bound_views: Arc<Mutex<BTreeSet<String>>>,
-    /// The names of the schema `public` that the binder has looked up.
-    pub resolved_names: Arc<Mutex<BTreeSet<String>>>,
+    pub dependencies: Arc<Dependencies>,
     pub node_selection: Arc<NodeSelection>,
-    /// The nodes that each table's scans without a home have selected.
-    pub empty_scans: Arc<Mutex<BTreeMap<TableId, NodeSet>>>,
-    /// Whether the binder has read a system table that lists definitions, roles or privileges.
-    pub lists_catalog: Arc<AtomicBool>,
     pub omits_optional_barriers: bool,
-    pub has_optional_barrier: Arc<AtomicBool>,
-    /// What the binder has asked of `activity`.
-    pub requested_activity: Arc<Mutex<ActivityFilter>>,
+    /// What an earlier run of the binder has requested.
     pub activity: Option<Arc<ActivityReport>>,
     /// That of a `REPEATABLE READ` transaction, once it has one.
     pub snapshot: Option<Arc<SnapshotContents>>,
@@ -74,14 +65,9 @@ impl SessionContext {
             catalog,
             is_catalog_current: true,
             knows_all_nodes: true,
-            bound_views: Arc::default(),
-            resolved_names: Arc::default(),
+            dependencies: Arc::default(),
             node_selection: Arc::default(),
-            empty_scans: Arc::default(),
-            lists_catalog: Arc::default(),
             omits_optional_barriers: false,
-            has_optional_barrier: Arc::default(),
-            requested_activity: Arc::default(),
             activity: None,
             snapshot: None,
             process_id: 0,
@@ -98,12 +84,12 @@ impl SessionContext {
 
     fn get_user_relation(&self, name: &str) -> Option<CatalogRelation> {
         if !self.is_describing_view {
-            self.resolved_names.lock().insert(name.to_owned());
+            self.dependencies.resolved_names.lock().insert(name.to_owned());
         }
         let table = self.catalog.get_table(name).cloned().map(CatalogRelation::Table);
         table.or_else(|| {
             let view = self.catalog.views.get(name)?;
-            self.bound_views.lock().insert(name.to_owned());
+            self.dependencies.view_names.lock().insert(name.to_owned());
             Some(CatalogRelation::View(view.query_sql.clone(), view.environment.clone()))
         })
     }
@@ -115,7 +101,7 @@ impl BindContext for SessionContext {
         if is_in_view && !self.is_administrator {
             return true;
         }
-        self.has_optional_barrier.store(true, Ordering::Relaxed);
+        self.dependencies.has_optional_barrier.store(true, Ordering::Relaxed);
         !self.omits_optional_barriers
     }
 
@@ -201,7 +187,7 @@ impl BindContext for SessionContext {
 
     fn record_empty_scan(&self, table: TableId, nodes: &NodeSet) {
         if table < FIRST_PROVISIONAL_TABLE_ID {
-            self.empty_scans.lock().entry(table).or_default().extend(nodes.iter());
+            self.dependencies.empty_scans.lock().entry(table).or_default().extend(nodes.iter());
         }
     }
 

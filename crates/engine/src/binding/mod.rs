@@ -1,8 +1,10 @@
 //! Binds a session's statements, and fetches what the binder finds missing.
 
 pub(crate) mod bind_context;
-pub(crate) mod empty_scans;
+mod dependencies;
+mod empty_scans;
 pub(crate) mod name_locks;
+mod validation;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,6 +15,8 @@ use cutwise_sql::{Parameter, ParsedStatement, Statement};
 use cutwise_types::{Result, SqlState};
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::dependencies::{Binding, Dependencies};
+pub(crate) use self::validation::{create_outdated_error, is_binding_outdated};
 use crate::activity::{ActivityFilter, ActivityReport};
 use crate::binding::bind_context::SessionContext;
 use crate::query::readable_nodes::NodeSelection;
@@ -38,21 +42,17 @@ impl Session {
             cutwise_sql::bind(statement, context, &parameters)
         };
         let mut statement = self.run_binder(command, None, bind.clone()).await?;
-        while let Some(id) = self.get_requested_activity().traced_query_id {
+        while let Some(id) = self.binding.get_requested_activity().traced_query_id {
             Box::pin(self.node.gather_trace(id, &self.get_user())).await;
             statement = self.run_binder(command, None, bind.clone()).await?;
         }
         self.adopt_routed_binding()?;
-        let filter = self.get_requested_activity();
+        let filter = self.binding.get_requested_activity();
         if filter == ActivityFilter::default() {
             return Ok(statement);
         }
         let report = self.gather_activity(filter).await;
         self.run_binder(command, Some(Arc::new(report)), bind).await
-    }
-
-    fn get_requested_activity(&self) -> ActivityFilter {
-        *self.requested_activity.lock()
     }
 
     /// Runs `bind`, and again on a newer catalog if a name is unknown: another node may have
@@ -82,36 +82,35 @@ impl Session {
                 activity: activity.clone(),
                 ..self.create_context()
             };
-            self.bound_catalog = context.catalog.clone();
-            self.bound_views = context.bound_views.clone();
-            let resolved_names = context.resolved_names.clone();
-            let (empty_scans, lists_catalog) =
-                (context.empty_scans.clone(), context.lists_catalog.clone());
-            self.has_optional_barrier = context.has_optional_barrier.clone();
-            self.node_selection = context.node_selection.clone();
-            self.requested_activity = context.requested_activity.clone();
+            let dependencies = context.dependencies.clone();
+            self.binding = Binding {
+                catalog: context.catalog.clone(),
+                dependencies: dependencies.clone(),
+                node_selection: context.node_selection.clone(),
+                inlined_row_memory: Arc::default(),
+            };
             let (bind, command, is_short) =
                 (bind.clone(), command.clone(), command.is_cheap_to_bind(&context));
             let result =
                 run_compute_unless(is_short, move || bind(command.get_statement(), &context)).await;
-            let lock = self.find_statement_lock(&resolved_names.lock());
+            let lock = self.find_statement_lock(&dependencies.resolved_names.lock());
             if let Some(lock) = lock {
                 self.wait_for_name_lock(lock).await?;
                 continue;
             }
-            if lists_catalog.load(Ordering::Relaxed)
+            if dependencies.lists_catalog.load(Ordering::Relaxed)
                 && !std::mem::replace(&mut has_awaited_commits, true)
-                && !self.bound_catalog.prepared_transactions.is_empty()
+                && !self.binding.catalog.prepared_transactions.is_empty()
             {
                 self.node.catalog.wait_for_delegated_changes(|_, _| true).await;
                 continue;
             }
-            let empty_scans = std::mem::take(&mut *empty_scans.lock());
+            let empty_scans = std::mem::take(&mut *dependencies.empty_scans.lock());
             if result.is_ok() && !is_catalog_current && !empty_scans.is_empty() {
                 match Box::pin(self.node.confirm_empty_scans(&empty_scans)).await {
                     Ok(())
                         if self.node.catalog.get_snapshot().version
-                            == self.bound_catalog.version =>
+                            == self.binding.catalog.version =>
                     {
                         return result;
                     }
@@ -142,7 +141,7 @@ impl Session {
                 && self.node.wait_for_node_list(CATALOG_REFRESH_TIMEOUT).await
             {
                 knows_all_nodes = true;
-            } else if self.get_catalog().version == self.bound_catalog.version {
+            } else if self.get_catalog().version == self.binding.catalog.version {
                 return Err(error);
             }
         }
@@ -154,16 +153,11 @@ impl Session {
             catalog: self.get_catalog(),
             is_catalog_current: false,
             knows_all_nodes: false,
-            bound_views: Arc::default(),
-            resolved_names: Arc::default(),
+            dependencies: Arc::default(),
             node_selection: Arc::new(NodeSelection::with_excluded_homes(
-                self.excluded_homes.clone(),
+                self.statement.attempt.excluded_homes.clone(),
             )),
-            empty_scans: Arc::default(),
-            lists_catalog: Arc::default(),
-            omits_optional_barriers: self.omits_optional_barriers,
-            has_optional_barrier: Arc::default(),
-            requested_activity: Arc::default(),
+            omits_optional_barriers: self.statement.attempt.omits_optional_barriers,
             activity: None,
             snapshot: self.transaction.snapshot.as_ref().map(|snapshot| snapshot.contents.clone()),
             process_id: self.entry.process_id,

@@ -33,7 +33,7 @@ impl Session {
     /// Returns a lock that delays a statement for which the binder has looked up `names`. One that
     /// uses no relation waits for no role, so that `ALTER CLUSTER` can end an undecided transaction.
     pub(crate) fn find_statement_lock(&self, names: &BTreeSet<String>) -> Option<NameLock> {
-        let catalog = &self.bound_catalog;
+        let catalog = &self.binding.catalog;
         if catalog.prepared_transactions.is_empty() {
             return None;
         }

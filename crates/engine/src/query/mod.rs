@@ -15,7 +15,7 @@ use cutwise_algebra::Plan;
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_query::{
     CacheMode, ExportOptions, QueryOptions, QueryRequest, RowSummary, SharingScope,
-    SnapshotOverlay, SpooledRows, are_definitions_current, is_binding_valid,
+    SnapshotOverlay, SpooledRows,
 };
 use cutwise_runtime::{Reservation, run_compute};
 use cutwise_segment::TableSnapshot;
@@ -89,12 +89,12 @@ impl Session {
     }
 
     pub(crate) async fn evaluate_plan(&mut self, plan: Plan) -> Result<Batch> {
-        if !self.bound_views.lock().is_empty() && !reads_committed_table(&plan) {
+        if self.binding.has_views() && !reads_committed_table(&plan) {
             let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
             Box::pin(self.node.wait_for_current_views(timeout)).await?;
             self.check_bound_definitions(&[])?;
         }
-        if self.node_selection.has_unprobed_homes() && plan.list_scans().is_empty() {
+        if self.binding.node_selection.has_unprobed_homes() && plan.list_scans().is_empty() {
             Box::pin(self.probe_listed_copies()).await?;
         }
         if let Plan::Values { fields, rows } = &plan
@@ -107,7 +107,7 @@ impl Session {
                 |plan: &Plan, context: &LocalContext| Ok(execute_local(plan, context)?.batch);
             Ok(self.evaluate_locally(vec![plan], evaluate).await?.remove(0))
         } else {
-            self.evaluate_in_mesh(plan, !self.is_whole_transaction).await
+            self.evaluate_in_mesh(plan, !self.statement.is_whole_transaction).await
         }
     }
 
@@ -159,8 +159,7 @@ impl Session {
                 (request.options.planner.keeps_rows_in_place, request.sharing_scope) = (true, None)
             }
         }
-        let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
-        let (bound, view_names) = (request.catalog.clone(), request.view_names.clone());
+        let outage = self.binding.node_selection.clone().wait_for_outage(&self.node, &request);
         let query = self.node.executor.run_query(request);
         let output = tokio::select! {
             biased;
@@ -168,11 +167,7 @@ impl Session {
             error = outage => return Err(error),
             never = track_incomplete_homes(&self.node, &mut incomplete_homes) => match never {},
         };
-        let output = output.inspect_err(|error| {
-            let current = self.node.catalog.get_snapshot();
-            self.is_binding_outdated |= error.state == SqlState::SERIALIZATION_FAILURE
-                && !is_binding_valid(&bound, &current, &tables, &view_names);
-        })?;
+        let output = output.map_err(|error| self.classify_query_error(error, &tables))?;
         incomplete_homes.extend(output.incomplete_homes);
         self.add_loss_warning(&homes, &incomplete_homes);
         self.notices.extend(output.notices);
@@ -199,7 +194,7 @@ impl Session {
     }
 
     pub(crate) fn record_local_reads(&mut self, fragments: &BTreeMap<TableId, TableSnapshot>) {
-        if !self.is_whole_transaction {
+        if !self.statement.is_whole_transaction {
             for (&table, snapshot) in fragments {
                 self.record_read(table, self.node.get_id(), RowSummary::from_snapshot(snapshot));
             }
@@ -213,7 +208,7 @@ impl Session {
         recorded.take_if(|first| *first != summary);
         transaction.started_nodes.entry(table).or_insert_with(|| base.list_started_nodes());
         let table_name = base.get_table_by_id(table).map(|table| &table.name);
-        for name in self.bound_views.lock().iter().chain(table_name) {
+        for name in self.binding.list_view_names().iter().chain(table_name) {
             transaction.read_definitions.expect_relation(&base, name);
         }
     }
@@ -244,18 +239,6 @@ impl Session {
             self.check_bound_definitions(&tables)?;
         }
         snapshots
-    }
-
-    /// Fails with 40001, which starts the statement again, if its views or `tables` have changed.
-    pub(crate) fn check_bound_definitions(&mut self, tables: &[TableId]) -> Result<()> {
-        let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
-        let (bound, current) = (self.get_base_catalog(), self.node.catalog.get_snapshot());
-        if !are_definitions_current(&bound, &current, tables, &view_names) {
-            self.is_binding_outdated = true;
-            let message = "a table or a view changed during the statement";
-            return Err(Error::new(cutwise_types::SqlState::SERIALIZATION_FAILURE, message));
-        }
-        Ok(())
     }
 
     /// Returns this node's fragments of those of `tables` that are committed.
@@ -396,7 +379,7 @@ impl Session {
         Ok(QueryRequest {
             plan,
             catalog: self.get_base_catalog(),
-            view_names: self.bound_views.lock().iter().cloned().collect(),
+            view_names: self.binding.list_view_names(),
             replicated_versions: self.get_fixed_replicated_versions(),
             origin,
             unavailable_homes: Default::default(),
@@ -434,7 +417,7 @@ impl Session {
         }
         let context = self.build_local_context(&tables, &BTreeMap::new())?;
         let _cancellation = CancelOnDrop(context.is_cancelled.clone());
-        let reservations = self.inlined_row_memory.clone();
+        let reservations = self.binding.inlined_row_memory.clone();
         run_compute(move || inline_scans(plan, &context, &mut 0, &reservations)).await
     }
 }

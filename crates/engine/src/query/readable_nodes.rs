@@ -96,14 +96,14 @@ impl Session {
     /// Makes a statement that reads no fragment start again if it assumed a copy that no node can
     /// pin. One that reads fragments learns that from its own pins.
     pub(crate) async fn probe_listed_copies(&self) -> Result<(), Error> {
-        let Some(seen_nodes) = self.node_selection.find_seen_nodes() else { return Ok(()) };
-        let catalog = &self.bound_catalog;
+        let Some(seen_nodes) = self.binding.node_selection.find_seen_nodes() else { return Ok(()) };
+        let catalog = &self.binding.catalog;
         // Monitoring polls the other columns, and must not wait for probes.
         let may_read_column = |text: &str| {
             let text = text.to_ascii_lowercase();
             ["has_current_copy", "*", "table "].iter().any(|pattern| text.contains(pattern))
         };
-        if !may_read_column(&self.statement_text) && self.bound_views.lock().is_empty() {
+        if !may_read_column(&self.statement.text) && !self.binding.has_views() {
             return Ok(());
         }
         let homes = seen_nodes.with_current_copy.difference(&seen_nodes.readable);
@@ -112,13 +112,13 @@ impl Session {
             return Ok(());
         }
         let lost_homes = ExcludedHomes { unavailable, ..ExcludedHomes::default() };
-        Err(self.node_selection.exclude_homes(&catalog.topology, &lost_homes))
+        Err(self.binding.node_selection.exclude_homes(&catalog.topology, &lost_homes))
     }
 
     /// Names every unreadable node whose rows the statement has or may have left out. A condition that
     /// does not prune, as under `OR`, filters rows that were read from a replica or a returned node.
     pub(crate) fn add_omission_notices(&mut self) {
-        let (selection, topology) = (&self.node_selection, &self.bound_catalog.topology);
+        let (selection, topology) = (&self.binding.node_selection, &self.binding.catalog.topology);
         let Some(seen_nodes) = selection.find_seen_nodes() else { return };
         let pruned_homes = selection.pruned_homes.lock().difference(&seen_nodes.readable);
         let selected_homes =
@@ -140,9 +140,9 @@ impl Session {
 
     /// Whether the text of the statement or of one of its views contains `name`.
     fn names_column(&self, name: &str) -> bool {
-        let view_names = self.bound_views.lock();
-        let views = view_names.iter().filter_map(|view| self.bound_catalog.views.get(view));
-        let mut texts = views.map(|view| view.query_sql.as_str()).chain([&*self.statement_text]);
+        let view_names = self.binding.list_view_names();
+        let views = view_names.iter().filter_map(|view| self.binding.catalog.views.get(view));
+        let mut texts = views.map(|view| view.query_sql.as_str()).chain([&*self.statement.text]);
         texts.any(|text| text.to_ascii_lowercase().contains(name))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cutwise_catalog::TableVersions;
 use cutwise_replicated::ReplicatedRead;
 use cutwise_segment::TableSnapshot;
-use cutwise_types::{NodeSet, Result, TableId};
+use cutwise_types::{NodeSet, Result, RetryCause, TableId};
 
 use crate::Session;
 use crate::session::settings::UNAVAILABLE_TIMEOUT;
@@ -53,8 +53,8 @@ impl Session {
             }
             for &table in read.get_tables() {
                 let Some(content) = contents.get(&table) else {
-                    self.is_binding_outdated = true;
-                    return Err(super::commit::create_conflict_error("dropped a replicated table"));
+                    let error = super::commit::create_conflict_error("dropped a replicated table");
+                    return Err(error.with_retry_cause(RetryCause::OutdatedBinding));
                 };
                 self.transaction.read_revisions.entry(table).or_insert(content.version.revision);
                 snapshots.insert(table, TableSnapshot::clone(&content.snapshot));

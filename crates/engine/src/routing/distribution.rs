@@ -39,7 +39,7 @@ impl Session {
             let rows = self.evaluate_source(plan).await?;
             return self.place_rows(rows).await;
         }
-        let records_reads = !self.is_whole_transaction;
+        let records_reads = !self.statement.is_whole_transaction;
         let (answer, _) = self.run_in_mesh(plan, records_reads, RowPlacement::Ranks).await?;
         self.check_nodes_are_known()?;
         Ok(PlacedRows { directory: decode_row_directory(&answer), _output: None })
@@ -85,7 +85,7 @@ impl Session {
             ModifiedHomes::One(home) => home,
             ModifiedHomes::None => self.node.get_id(),
         };
-        let name = Expr::text(self.bound_catalog.topology.get_name(home));
+        let name = Expr::text(self.binding.catalog.topology.get_name(home));
         let id = ColumnAllocator::start_above(&plan).allocate_id();
         plan.append_columns(vec![(id, name)])
     }
@@ -106,16 +106,18 @@ impl Session {
                 self.select_home(table, home)?;
             }
         }
-        let is_staged = self.is_whole_transaction
+        let is_staged = self.statement.is_whole_transaction
             && rows.directory.len() > 1
             && self.transaction.writes.catalog.is_none()
             && !matches!(kind, ChangeKind::Copy);
         let tables = tables.iter().map(|table| (table.id, hash_definition(table))).collect();
         let change = HomeChange { kind, tables, returning, rows: Vec::new(), is_staged };
-        let result = self.apply_on_homes(&change, &rows.directory).await;
-        // Some homes may have added their rows, so the statement must not just run again.
-        self.is_binding_outdated &= self.is_whole_transaction;
-        let outputs = result?;
+        let outputs =
+            self.apply_on_homes(&change, &rows.directory).await.map_err(|mut error| {
+                // Some homes may have added their rows, so the statement must not just run again.
+                error.retry_cause.take_if(|_| !self.statement.is_whole_transaction);
+                error
+            })?;
         self.transaction.routed.is_staged = is_staged;
         let row_count: u64 = outputs.iter().map(|output| output.row_count).sum();
         let mut result = StatementResult::from_tag(match change.kind {

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use super::channel::{Channel, StepTiming};
-use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
+use super::protocol::{Operation, RoutedBinding, Step, StepOutput, StepReply};
 use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::session::settings::UNAVAILABLE_TIMEOUT;
 use crate::writes::commit::{
@@ -116,7 +116,8 @@ impl Session {
             }
             _ => None,
         };
-        let output = self.forward_operation(home, operation, self.is_whole_transaction).await?;
+        let output =
+            self.forward_operation(home, operation, self.statement.is_whole_transaction).await?;
         let mut result = StatementResult::from_tag(output.tag);
         if let Some((columns, rows)) = columns.zip(output.rows) {
             let batch = decode_rows(rows.into()).await?;
@@ -196,7 +197,7 @@ impl Session {
             Some(home) => &describe_unknown_outcome(self.node.mesh.get_topology().get_name(home)),
             None => return error,
         };
-        let statement = truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS);
+        let statement = truncate_text(&self.statement.text, MAX_QUOTED_CHARACTERS);
         Error::new(
             SqlState::OUTCOME_UNKNOWN,
             format!("the statement \"{statement}\" {outcome}: {error}"),
@@ -296,8 +297,9 @@ impl Session {
                 StepReply::UnreadableHomes(homes) => {
                     self.transaction.writes.routed_tables = earlier_tables;
                     return Err(self
+                        .binding
                         .node_selection
-                        .exclude_homes(&self.bound_catalog.topology, &homes));
+                        .exclude_homes(&self.binding.catalog.topology, &homes));
                 }
                 StepReply::UnknownSession => {
                     return Err(create_rollback_error().add_context(&context));
@@ -309,8 +311,8 @@ impl Session {
     /// Leaves `sequence_number` and `rollback_id` to the caller.
     fn build_step(&mut self, operation: Operation, is_last: bool) -> Result<Step> {
         let catalog = self.node.catalog.get_snapshot();
-        let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
-        let binding = Binding::new(&operation, self.bound_catalog.clone(), view_names);
+        let view_names = self.binding.list_view_names();
+        let binding = RoutedBinding::new(&operation, self.binding.catalog.clone(), view_names);
         match &operation {
             Operation::Commit => {}
             _ if operation.allows_newer_catalog() => {}
@@ -321,9 +323,7 @@ impl Session {
                     table.ok_or_else(|| Error::internal("the table of a COPY is not bound"))?;
                 find_committed_table(&catalog, table)?;
             }
-            _ => {
-                binding.check_catalog(&catalog).inspect_err(|_| self.is_binding_outdated = true)?
-            }
+            _ => binding.check_catalog(&catalog)?,
         }
         if let Some(login) = &mut self.login {
             login.check_role(&catalog)?;
@@ -334,7 +334,7 @@ impl Session {
             view_names: binding.view_names,
             statement_text: match operation {
                 Operation::Stage | Operation::Prepare { .. } => "COMMIT".into(),
-                _ => truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS).into(),
+                _ => truncate_text(&self.statement.text, MAX_QUOTED_CHARACTERS).into(),
             },
             new_tables: self.transaction.writes.catalog.as_ref().map(|catalog| {
                 let tables = catalog.tables.values();
@@ -342,15 +342,15 @@ impl Session {
             }),
             settings: self.get_settings().list_overrides(),
             rollback_id: None,
-            seen_nodes: self.node_selection.find_seen_nodes().cloned(),
+            seen_nodes: self.binding.node_selection.find_seen_nodes().cloned(),
             savepoint_ids: self
                 .transaction
                 .savepoints
                 .iter()
                 .map(|savepoint| savepoint.id)
-                .chain(self.barrier_free_savepoint_id)
+                .chain(self.statement.attempt.barrier_free_savepoint_id)
                 .collect(),
-            is_in_block: !is_last && !self.is_whole_transaction,
+            is_in_block: !is_last && !self.statement.is_whole_transaction,
             is_last,
             operation,
         })

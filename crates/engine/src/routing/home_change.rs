@@ -172,7 +172,7 @@ impl Session {
     /// Expiry on any one of hundreds of homes would otherwise fail the statement.
     async fn suspend_expiry(&mut self, tables: &[Arc<TableSchema>]) {
         for table in tables.iter().filter(|table| table.retention.is_some()) {
-            if self.is_whole_transaction {
+            if self.statement.is_whole_transaction {
                 let guard = self.node.table_locks.suspend_expiry(table.id).await;
                 self.transaction.expiry_guards.insert(table.id, guard);
             }
@@ -231,7 +231,7 @@ impl Session {
                     let clause = clause.clone().with_home(&home_name);
                     rows = self.insert_rows(table, new_rows, Some(clause)).await?
                 }
-                _ if self.is_whole_transaction || matches!(kind, ChangeKind::Copy) => {
+                _ if self.statement.is_whole_transaction || matches!(kind, ChangeKind::Copy) => {
                     self.buffer_copied_rows(table, new_rows).await?
                 }
                 _ => drop(self.insert_rows(table, new_rows, None).await?),

@@ -15,5 +15,5 @@ mod service;
 pub use self::forwarding::{RemoteSessions, check_reply_size, encode_rows};
 pub use self::home_change::ChangeKind;
 pub use self::home_selection::{create_mixed_ddl_error, find_home_node};
-pub use self::protocol::{Binding, Operation};
+pub use self::protocol::{Operation, RoutedBinding};
 pub use self::service::serve_routed_writes;

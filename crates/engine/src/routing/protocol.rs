@@ -11,10 +11,11 @@ use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_query::is_binding_valid;
 use cutwise_sql::{OnConflict, Returning};
-use cutwise_types::{Error, NodeId, Result, SqlState, TableId, TableSchema};
+use cutwise_types::{NodeId, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::home_change::HomeChange;
+use crate::binding::create_outdated_error;
 use crate::query::readable_nodes::{ExcludedHomes, SeenNodes};
 
 /// A remote session rolls back after this long without a message.
@@ -135,7 +136,7 @@ pub struct StepOutput {
 }
 
 /// The catalog entries that give an operation its meaning.
-pub struct Binding {
+pub struct RoutedBinding {
     pub catalog: Arc<CatalogSnapshot>,
     pub view_names: Vec<String>,
     /// As in [`Step`].
@@ -160,7 +161,7 @@ impl Operation {
     }
 }
 
-impl Binding {
+impl RoutedBinding {
     pub fn new(
         operation: &Operation,
         catalog: Arc<CatalogSnapshot>,
@@ -177,7 +178,6 @@ impl Binding {
         if is_binding_valid(&self.catalog, current, &self.tables, &self.view_names) {
             return Ok(());
         }
-        let message = "a table, a view or the topology changed during the statement";
-        Err(Error::new(SqlState::SERIALIZATION_FAILURE, message))
+        Err(create_outdated_error("a table, a view or the topology changed during the statement"))
     }
 }

@@ -9,8 +9,9 @@ use cutwise_types::{Column, Error, Result, TableId, TableSchema, Value};
 
 use super::forwarding::{check_reply_size, decode_rows, encode_rows};
 use super::home_change::ChangeOutput;
-use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
+use super::protocol::{Operation, RoutedBinding, Step, StepOutput, StepReply};
 use crate::access::login::Login;
+use crate::binding::{Binding, is_binding_outdated};
 use crate::query::readable_nodes::NodeSelection;
 use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::session::run_until_interrupted;
@@ -24,7 +25,8 @@ use crate::{Command, Session, TransactionStatus};
 impl Session {
     pub(super) async fn execute_step(&mut self, step: Step) -> StepReply {
         self.discard_cancellation();
-        (self.node_selection, self.is_binding_outdated) = Default::default();
+        // An error before the step is bound must not be attributed to the previous binding.
+        self.binding = Binding::new(self.binding.catalog.clone());
         let allows_newer_catalog = step.operation.allows_newer_catalog();
         let bound_version = step.catalog_version;
         let result = match self.node.catalog.wait_for_version(bound_version).await {
@@ -34,12 +36,12 @@ impl Session {
             Ok(catalog) => self.apply_step(step, catalog).await,
             Err(error) => Err(error),
         };
-        if result.is_err() {
-            if let Some(homes) = self.node_selection.get_lost_routed_nodes() {
+        if let Err(error) = &result {
+            if let Some(homes) = self.binding.node_selection.get_lost_routed_nodes() {
                 return StepReply::UnreadableHomes(homes);
             }
             let version = self.node.catalog.get_snapshot().version;
-            if self.is_binding_outdated && version > bound_version && !allows_newer_catalog {
+            if is_binding_outdated(error) && version > bound_version && !allows_newer_catalog {
                 return StepReply::NewerCatalog(version);
             }
             self.fail_transaction();
@@ -60,25 +62,29 @@ impl Session {
             let table = catalog.get_table_by_id(id).cloned();
             table.ok_or_else(|| Error::internal(format!("table {id:?} is not in the catalog")))
         };
-        let mut binding = Binding::new(&step.operation, catalog.clone(), step.view_names);
+        let mut binding = RoutedBinding::new(&step.operation, catalog.clone(), step.view_names);
         binding.seen_nodes = step.seen_nodes;
         self.routed_binding = Some(binding);
         let text: Arc<str> = step.statement_text.into();
-        self.record_statement_start(text.clone());
+        let was_whole_transaction = self.statement.is_whole_transaction;
+        self.begin_statement(text.clone());
         let statement = match step.operation {
             Operation::Commit => {
+                // It ends the statement of the previous step.
+                self.statement.is_whole_transaction = was_whole_transaction;
                 return self.finish_pipeline().await.map(|()| StepOutput::default());
             }
             operation @ (Operation::Apply(_) | Operation::Stage | Operation::Prepare { .. }) => {
                 self.start_statement_timer()?;
-                (self.is_whole_transaction, self.bound_catalog) = (!step.is_in_block, catalog);
+                (self.statement.is_whole_transaction, self.binding.catalog) =
+                    (!step.is_in_block, catalog);
                 let interruption = self.wait_for_interruption();
                 let execution = Box::pin(self.execute_distributed_step(operation));
                 return run_until_interrupted(interruption, execution).await;
             }
             Operation::Copy { table, rows, stays_readable } => {
                 self.start_statement_timer()?;
-                self.is_whole_transaction = !step.is_in_block;
+                self.statement.is_whole_transaction = !step.is_in_block;
                 let (table, mut rows) = (get_table(table)?, decode_rows(rows.into()).await?);
                 // Columns may have been added since the `COPY` began.
                 let build_nulls = || Arc::new(Column::repeat(&Value::Null, rows.row_count));
@@ -186,13 +192,11 @@ impl Session {
     /// In a remote session, replaces the binding of each attempt with that of the client's node.
     pub(crate) fn adopt_routed_binding(&mut self) -> Result<()> {
         if let Some(binding) = &self.routed_binding {
-            binding
-                .check_catalog(&self.bound_catalog)
-                .inspect_err(|_| self.is_binding_outdated = true)?;
-            self.bound_catalog = binding.catalog.clone();
-            self.node_selection =
+            binding.check_catalog(&self.binding.catalog)?;
+            self.binding.catalog = binding.catalog.clone();
+            self.binding.node_selection =
                 Arc::new(NodeSelection::with_routed_nodes(binding.seen_nodes.clone()));
-            self.bound_views.lock().extend(binding.view_names.iter().cloned());
+            self.binding.dependencies.view_names.lock().extend(binding.view_names.iter().cloned());
         }
         Ok(())
     }

@@ -31,7 +31,7 @@ impl Session {
         }) = &statement
             && name == HOME
         {
-            find_home_node(&self.bound_catalog, value)?;
+            find_home_node(&self.binding.catalog, value)?;
         }
         if !self.transaction.writes.routed_tables.is_empty()
             && !self.list_written_tables().is_empty()
@@ -103,7 +103,7 @@ impl Session {
 
     /// Returns the committed catalog that the current statement was bound against.
     pub(crate) fn get_base_catalog(&self) -> Arc<CatalogSnapshot> {
-        self.transaction.writes.base_catalog.as_ref().unwrap_or(&self.bound_catalog).clone()
+        self.transaction.writes.base_catalog.as_ref().unwrap_or(&self.binding.catalog).clone()
     }
 
     /// Applies the transaction's DDL to the node's current catalog. Fails with 40001 if a relation
@@ -123,7 +123,7 @@ impl Session {
         let base = self.get_base_catalog();
         let referenced_tables = match &*statement {
             Statement::CreateTable { schema, .. }
-                if !self.bound_catalog.has_relation(&schema.name) =>
+                if !self.binding.catalog.has_relation(&schema.name) =>
             {
                 schema.foreign_keys.iter().map(|key| &key.referenced_table).collect()
             }
@@ -144,7 +144,7 @@ impl Session {
             }
             Statement::CreateView { name, dependencies, .. } => {
                 // The other relations are system tables.
-                dependencies.retain(|name| self.bound_catalog.has_relation(name));
+                dependencies.retain(|name| self.binding.catalog.has_relation(name));
                 dependencies.iter().chain([&*name]).collect()
             }
             _ => Vec::new(),
@@ -177,7 +177,7 @@ impl Session {
         let writes = &mut self.transaction.writes;
         let names = match &mut change {
             // By itself, such a statement may as well take effect on the catalog of its commit.
-            AddColumn { .. } | Access(_) if self.is_whole_transaction => Vec::new(),
+            AddColumn { .. } | Access(_) if self.statement.is_whole_transaction => Vec::new(),
             CreateTable { schema, .. } => vec![&schema.name],
             CreateView { view, .. } => vec![&view.name],
             RenameView { name, new_name } => vec![&*name, &*new_name],

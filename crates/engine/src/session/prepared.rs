@@ -84,9 +84,9 @@ impl Session {
         }
         match commands.first() {
             Some(command) => {
-                self.record_statement_start(command.get_summary());
+                self.begin_statement(command.get_summary());
                 let (start_time, interruption) =
-                    (self.statement_start_time, self.wait_for_interruption());
+                    (self.statement.start_time, self.wait_for_interruption());
                 let binding = self.run_binder(command, None, move |statement, context| {
                     cutwise_sql::describe(statement, context, &declared_types)
                 });
@@ -117,8 +117,8 @@ impl Session {
 
     /// Logs `error` of the parameters of `command`.
     pub fn record_parameter_error(&mut self, command: Option<&Command>, error: Error) -> Error {
-        self.record_statement_start(command.map(Command::get_summary).unwrap_or_default());
-        self.record_outcome::<()>(Err(error.clone()), self.statement_start_time)
+        self.begin_statement(command.map(Command::get_summary).unwrap_or_default());
+        self.record_outcome::<()>(Err(error.clone()), self.statement.start_time)
             .err()
             .unwrap_or(error)
     }

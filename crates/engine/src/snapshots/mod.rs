@@ -17,6 +17,7 @@ use cutwise_types::{Error, NodeSet, Result, SnapshotId, SqlState, TableId};
 
 pub(crate) use self::restore_points::{expire_restore_points, needs_restore_point_expiry};
 pub(crate) use self::usage::RestorePointReports;
+use crate::binding::create_outdated_error;
 use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::session::settings::{SCOPE, UNAVAILABLE_TIMEOUT};
 use crate::{Session, StatementResult};
@@ -108,7 +109,7 @@ impl Session {
         }
         let homes = scans.iter().fold(NodeSet::new(), |all, (_, homes)| all.union(homes));
         // The statement can start again without the homes that it has selected through `cutwise.nodes`.
-        let seen_nodes = self.node_selection.find_seen_nodes();
+        let seen_nodes = self.binding.node_selection.find_seen_nodes();
         let selected_homes =
             seen_nodes.map(|seen| seen.with_current_copy.clone()).unwrap_or_default();
         if self.transaction.snapshot.is_none() {
@@ -119,24 +120,23 @@ impl Session {
             let (contents, _lease) = self
                 .create_snapshot(optional_homes, required_homes, needs_replicated_tables)
                 .await?;
-            let has_other_nodes = contents.nodes != self.bound_catalog.list_started_nodes();
+            let has_other_nodes = contents.nodes != self.binding.catalog.list_started_nodes();
             let owner = SnapshotOwner::Transaction { _lease };
             self.transaction.snapshot = Some(Arc::new(TransactionSnapshot { contents, owner }));
             self.check_bound_definitions(&Vec::from_iter(scans.iter().map(|&(table, _)| table)))?;
             if has_other_nodes {
-                self.is_binding_outdated = true;
-                let message = "the nodes changed during the statement";
-                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+                return Err(create_outdated_error("the nodes changed during the statement"));
             }
         }
-        let (catalog, snapshot) = (&self.bound_catalog, self.transaction.snapshot.as_ref());
+        let (catalog, snapshot) = (&self.binding.catalog, self.transaction.snapshot.as_ref());
         let snapshot = snapshot.expect("the transaction has a snapshot");
         snapshot.check_scans(catalog, &scans)?;
         let (contents, absent_homes) =
             (snapshot.contents.clone(), homes.difference(&snapshot.contents.homes));
         if !absent_homes.is_empty() {
             if !absent_homes.intersection(&selected_homes).is_empty() {
-                self.node_selection
+                self.binding
+                    .node_selection
                     .exclude_unavailable_homes(contents.nodes.difference(&contents.homes));
             }
             let message = format!(

@@ -18,7 +18,7 @@ pub fn list_queries(node: &Node, context: &SessionContext) -> CatalogRelation {
 
 pub fn list_cluster_queries(context: &SessionContext) -> CatalogRelation {
     if !context.is_describing_view {
-        context.requested_activity.lock().max_query_age = Some(Duration::MAX);
+        context.dependencies.requested_activity.lock().max_query_age = Some(Duration::MAX);
     }
     build_query_table(context.activity.as_ref().map_or(&[], |report| &report.queries), context)
 }
@@ -51,7 +51,7 @@ fn build_query_table(queries: &[QueryReport], context: &SessionContext) -> Catal
 }
 
 pub fn list_sessions(context: &SessionContext) -> CatalogRelation {
-    context.requested_activity.lock().includes_sessions |= !context.is_describing_view;
+    context.dependencies.requested_activity.lock().includes_sessions |= !context.is_describing_view;
     TableBuilder::new(context.activity.iter().flat_map(|report| &report.sessions))
         .add_column("node", |session| find_node_name(context, session.node))
         .add_column("pid", |session| session.process_id)

@@ -32,7 +32,7 @@ struct Definition<'a> {
 /// Lists the statements that create the roles, tables, views and privileges, in an order in which they can
 /// run. Under a snapshot, it leaves out the later tables and what depends on them.
 pub fn list_definitions(context: &SessionContext) -> CatalogRelation {
-    context.lists_catalog.fetch_or(!context.is_describing_view, Ordering::Relaxed);
+    context.dependencies.lists_catalog.fetch_or(!context.is_describing_view, Ordering::Relaxed);
     let catalog = &*context.catalog;
     let tables = catalog.tables.values().filter(|table| {
         !catalog.dropped_tables.contains_key(&table.id)

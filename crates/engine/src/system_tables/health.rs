@@ -7,7 +7,7 @@ use crate::NodeHealth;
 use crate::binding::bind_context::SessionContext;
 
 pub fn list_cluster_metrics(context: &SessionContext) -> CatalogRelation {
-    context.requested_activity.lock().includes_health |= !context.is_describing_view;
+    context.dependencies.requested_activity.lock().includes_health |= !context.is_describing_view;
     let topology = &context.catalog.topology;
     let reports = context.activity.as_ref().map_or(&[][..], |report| &report.health);
     let find_report = |node| {

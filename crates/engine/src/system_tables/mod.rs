@@ -79,7 +79,7 @@ pub fn read_system_table(
     }
     let node = context.node.as_ref()?;
     if matches!(name, "tables" | "columns" | "constraints" | "roles" | "privileges") {
-        context.lists_catalog.store(true, Ordering::Relaxed);
+        context.dependencies.lists_catalog.store(true, Ordering::Relaxed);
     }
     let (_, list_rows) = SYSTEM_TABLES.iter().find(|(other, _)| *other == name)?;
     Some(list_rows(node, context))

@@ -8,7 +8,7 @@ use crate::binding::bind_context::SessionContext;
 
 pub fn list_restore_points(context: &SessionContext) -> CatalogRelation {
     let catalog = &context.catalog;
-    context.requested_activity.lock().includes_restore_points |=
+    context.dependencies.requested_activity.lock().includes_restore_points |=
         !context.is_describing_view && !catalog.restore_points.is_empty();
     let list_names = |nodes: NodeSet| {
         Vec::from_iter(nodes.iter().map(|node| catalog.topology.get_name(node).to_owned()))

@@ -62,7 +62,7 @@ pub fn call_trace_function(
     }
     let trace = recorder.get_trace();
     if trace.is_none() {
-        context.requested_activity.lock().traced_query_id = Some(record.id);
+        context.dependencies.requested_activity.lock().traced_query_id = Some(record.id);
     }
     Ok(build_table(trace.map(|trace| (record, trace)).as_ref()))
 }

@@ -277,7 +277,7 @@ impl Session {
             }
             (false, false) => return convert_damage_error(self.convert_drop_error(error)),
         };
-        let statement = truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS);
+        let statement = truncate_text(&self.statement.text, MAX_QUOTED_CHARACTERS);
         Error::new(
             SqlState::OUTCOME_UNKNOWN,
             format!("the statement \"{statement}\" {outcome}: {error}"),

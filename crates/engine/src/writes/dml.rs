@@ -73,7 +73,8 @@ impl Session {
                 rows = self.insert_rows(&table, rows, on_conflict).await?;
             }
             Some(home) if is_bulk => {
-                self.forward_rows(home, table.id, &rows, !self.is_whole_transaction).await?
+                self.forward_rows(home, table.id, &rows, !self.statement.is_whole_transaction)
+                    .await?
             }
             Some(home) => {
                 let rows = encode_rows(rows).await;
@@ -112,7 +113,7 @@ impl Session {
             return Ok(ModifiedHomes::One(home));
         }
         if target != InsertHome::Column {
-            let name = Value::Text(self.bound_catalog.topology.get_name(home).into());
+            let name = Value::Text(self.binding.catalog.topology.get_name(home).into());
             rows.columns.push(Arc::new(Column::repeat(&name, rows.row_count)));
         }
         Ok(ModifiedHomes::Several)
@@ -253,7 +254,7 @@ impl Session {
         let writes = &transaction.writes.tables[&table.id];
         // A savepoint could not undo a spill, and DDL could still change the table.
         let can_spill = transaction.savepoints.is_empty()
-            && (transaction.writes.catalog.is_none() || self.is_whole_transaction)
+            && (transaction.writes.catalog.is_none() || self.statement.is_whole_transaction)
             && table.id < FIRST_TEMPORARY_TABLE_ID
             && !table.is_replicated();
         if can_spill && (writes.is_spilled || writes.inserted_bytes >= SPILL_BYTES) {
@@ -282,7 +283,8 @@ impl Session {
         &mut self,
         plan: &Plan,
     ) -> Result<Option<BoxStream<'static, Result<Batch>>>> {
-        let table = self.find_streamable_table(plan).filter(|_| self.is_whole_transaction);
+        let table =
+            self.find_streamable_table(plan).filter(|_| self.statement.is_whole_transaction);
         let Some(table) = table else { return Ok(None) };
         let batches = self.stream_fragment(plan.clone(), table).await?;
         self.check_nodes_are_known().map(|()| Some(batches))
@@ -301,7 +303,7 @@ impl Session {
     /// current once it has read a fragment.
     pub(crate) fn check_nodes_are_known(&self) -> Result<()> {
         let current_nodes = self.node.catalog.get_snapshot().list_started_nodes();
-        if !current_nodes.is_subset(&self.bound_catalog.list_started_nodes()) {
+        if !current_nodes.is_subset(&self.binding.catalog.list_started_nodes()) {
             let message = "a node was added to the cluster during the statement";
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
         }
@@ -346,7 +348,7 @@ impl Session {
         while let Plan::Project { input, .. } = source {
             source = input;
         }
-        if self.is_whole_transaction
+        if self.statement.is_whole_transaction
             || table >= FIRST_PROVISIONAL_TABLE_ID
             || !matches!(source, Plan::Scan(_))
         {
@@ -374,7 +376,7 @@ impl Session {
         check_not_null(table, &rows)?;
         // The store checks primary keys at commit. A longer transaction also checks them here, so
         // that the offending statement fails.
-        let checks_early = !self.is_whole_transaction
+        let checks_early = !self.statement.is_whole_transaction
             || self.transaction.writes.catalog.is_some()
             || table.id >= FIRST_TEMPORARY_TABLE_ID
             || table.is_replicated();

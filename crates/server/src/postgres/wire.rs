@@ -9,8 +9,8 @@ use bytes::{Buf, BufMut, BytesMut};
 use cutwise_engine::{SessionMemory, SharedReservation};
 use cutwise_formats::ValueFormat;
 use cutwise_runtime::run_compute_unless;
-use cutwise_sql::{Description, OutputColumn};
-use cutwise_types::{Batch, Error, SqlState};
+use cutwise_sql::OutputColumn;
+use cutwise_types::{Batch, Error, RetryCause, SqlState};
 use pgwire::error::PgWireError;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::response::{CommandComplete, ErrorResponse, NoticeResponse};
@@ -332,7 +332,7 @@ impl MessageWriter {
     /// `severity` is `ERROR`, or `FATAL` if the connection will be closed.
     pub async fn send_error(&mut self, severity: &str, error: &Error) -> io::Result<()> {
         let mut fields = list_report_fields(severity, error.state.as_str(), &error.message);
-        if error.message == Description::CHANGED_RESULT_MESSAGE {
+        if error.retry_cause == Some(RetryCause::ChangedResultType) {
             // asyncpg and JDBC prepare the statement again only after an error of this routine.
             fields.push((b'R', "RevalidateCachedQuery".into()));
         }
