@@ -7,7 +7,10 @@
 //   device HOST DESCRIPTOR                                     HOST is on this machine
 //   route HOST ADDRESS PORT                                    HOST is behind that relay
 //   link SOURCE TARGET MODE RATE_BPS DELAY_S JITTER_S LOSS     MODE is 0 (up), 1 (drop) or 2 (reset)
+//   forward SOURCE TARGET HOP                                  SOURCE reaches TARGET through its neighbour HOP
+//   report PATH                                                writes "SOURCE TARGET SENT_BYTES" for each link
 // The relay of a host without a route is the sender of that host's first packet.
+// A packet that another machine's node must forward has that node's index after its last byte.
 #include <arpa/inet.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
@@ -30,6 +33,7 @@ typedef struct { struct iphdr ip; struct tcphdr tcp; } Headers;
 typedef struct {
     int mode;
     double rate_bps, delay_s, jitter_s, loss_fraction, idle_time, last_delivery_time;
+    long sent_bytes;
     Headers last_headers;
 } Direction;
 typedef struct { int descriptor, has_fixed_route; struct sockaddr_in route; } Host;
@@ -38,6 +42,8 @@ typedef struct { double delivery_time; int source, target, length; char bytes[];
 static int node_count, host_count, udp_descriptor, poller, heap_size;
 static Host *hosts;
 static Direction *directions;
+// For each source and target, 1 plus the next node on the path, or 0 for the target itself.
+static int *next_hops;
 static Packet *heap[MAX_QUEUED_PACKETS];
 
 static double read_clock(void) {
@@ -112,6 +118,7 @@ static int parse_headers(const char *bytes, int length, Headers *headers) {
     return headers->ip.version == 4 ? find_host(headers->ip.daddr) : -1;
 }
 
+// `source` has sent the packet, or forwards it.
 static void handle_local_packet(int source, const char *bytes, int length) {
     Headers headers;
     int target = parse_headers(bytes, length, &headers);
@@ -120,6 +127,8 @@ static void handle_local_packet(int source, const char *bytes, int length) {
         write_packet(target, bytes, length);
         return;
     }
+    int next_hop = next_hops[source * node_count + target];
+    if (next_hop) target = next_hop - 1;
     Direction *direction = &directions[source * node_count + target];
     direction->last_headers = headers;
     if (direction->mode == MODE_RESET) send_reset(source, &headers);
@@ -127,25 +136,43 @@ static void handle_local_packet(int source, const char *bytes, int length) {
     if (direction->mode != MODE_UP || !direction->rate_bps || heap_size == MAX_QUEUED_PACKETS) return;
     if (direction->idle_time > now + ROUTER_BUFFER_S) return;
     direction->idle_time = find_max(direction->idle_time, now) + (length + ETHERNET_HEADER_BYTES) * 8 / direction->rate_bps;
+    direction->sent_bytes += length + ETHERNET_HEADER_BYTES;
     if (drand48() < direction->loss_fraction) return;
     double arrival_time = direction->idle_time + direction->delay_s + drand48() * direction->jitter_s - TIMER_BIAS_S;
     // Jitter does not reorder packets.
     direction->last_delivery_time = find_max(arrival_time, direction->last_delivery_time + 1e-7);
-    Packet *packet = malloc(sizeof *packet + length);
+    Packet *packet = malloc(sizeof *packet + length + sizeof packet->target);
     *packet = (Packet){direction->last_delivery_time, source, target, length};
     memcpy(packet->bytes, bytes, length);
     push_packet(packet);
 }
 
+// `packet` has reached the end of a link.
+static void deliver_packet(Packet *packet) {
+    Headers headers;
+    if (parse_headers(packet->bytes, packet->length, &headers) == packet->target) {
+        write_packet(packet->target, packet->bytes, packet->length);
+    } else if (hosts[packet->target].descriptor) {
+        handle_local_packet(packet->target, packet->bytes, packet->length);
+    } else {
+        memcpy(packet->bytes + packet->length, &packet->target, sizeof packet->target);
+        write_packet(packet->target, packet->bytes, packet->length + sizeof packet->target);
+    }
+}
+
 // Returns whether there was a packet.
 static int receive_remote_packet(void) {
-    char bytes[MAX_PACKET_BYTES];
+    unsigned hop;
+    char bytes[MAX_PACKET_BYTES + sizeof hop];
     struct sockaddr_in sender;
     socklen_t sender_size = sizeof sender;
     int length = recvfrom(udp_descriptor, bytes, sizeof bytes, MSG_DONTWAIT, (struct sockaddr *)&sender, &sender_size);
     Headers headers;
     int target = parse_headers(bytes, length, &headers), source = target < 0 ? -1 : find_host(headers.ip.saddr);
-    if (source >= 0 && hosts[target].descriptor) {
+    if (source >= 0 && length == ntohs(headers.ip.tot_len) + (int)sizeof hop) {
+        memcpy(&hop, bytes + length - sizeof hop, sizeof hop);
+        if (hop < (unsigned)node_count) handle_local_packet(hop, bytes, length - sizeof hop);
+    } else if (source >= 0 && hosts[target].descriptor) {
         if (!hosts[source].has_fixed_route) hosts[source].route = sender;
         write_packet(target, bytes, length);
     }
@@ -168,13 +195,25 @@ static void set_direction(int source, int target, Direction value) {
     Direction *direction = &directions[source * node_count + target];
     value.idle_time = direction->idle_time;
     value.last_delivery_time = direction->last_delivery_time;
+    value.sent_bytes = direction->sent_bytes;
     value.last_headers = direction->last_headers;
     *direction = value;
     if (value.mode == MODE_RESET) send_reset(source, &value.last_headers);
 }
 
+static void write_report(const char *path) {
+    FILE *file = fopen(path, "w");
+    if (!file) {
+        perror(path);
+        return;
+    }
+    for (int index = 0; index < node_count * node_count; index++)
+        if (directions[index].rate_bps) fprintf(file, "%d %d %ld\n", index / node_count, index % node_count, directions[index].sent_bytes);
+    fclose(file);
+}
+
 static void handle_command(const char *line) {
-    unsigned host, other;
+    unsigned host, other, hop;
     char address[INET_ADDRSTRLEN];
     Direction value;
     if (sscanf(line, "device %u %u", &host, &other) == 2 && host < (unsigned)host_count) {
@@ -186,6 +225,11 @@ static void handle_command(const char *line) {
     } else if (sscanf(line, "link %u %u %d %lf %lf %lf %lf", &host, &other, &value.mode, &value.rate_bps, &value.delay_s,
                       &value.jitter_s, &value.loss_fraction) == 7 && host < (unsigned)node_count && other < (unsigned)node_count) {
         set_direction(host, other, value);
+    } else if (sscanf(line, "forward %u %u %u", &host, &other, &hop) == 3 && host < (unsigned)node_count &&
+               other < (unsigned)node_count && hop < (unsigned)node_count) {
+        next_hops[host * node_count + other] = 1 + hop;
+    } else if (!strncmp(line, "report ", strlen("report "))) {
+        write_report(line + strlen("report "));
     } else {
         fprintf(stderr, "relay: invalid line: %s\n", line);
     }
@@ -213,14 +257,14 @@ int main(int argument_count, char **arguments) {
     udp_descriptor = atoi(arguments[3]);
     hosts = calloc(host_count, sizeof *hosts);
     directions = calloc(node_count * node_count, sizeof *directions);
+    next_hops = calloc(node_count * node_count, sizeof *next_hops);
     poller = epoll_create1(0);
     watch_descriptor(STDIN_FILENO, COMMAND_EVENT);
     watch_descriptor(udp_descriptor, UDP_EVENT);
     for (;;) {
         while (heap_size && heap[0]->delivery_time <= read_clock()) {
             Packet *packet = pop_packet();
-            if (directions[packet->source * node_count + packet->target].mode == MODE_UP)
-                write_packet(packet->target, packet->bytes, packet->length);
+            if (directions[packet->source * node_count + packet->target].mode == MODE_UP) deliver_packet(packet);
             free(packet);
         }
         struct epoll_event events[256];

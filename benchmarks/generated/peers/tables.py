@@ -1,4 +1,4 @@
-"""The tables of a generated bundle, as the peers store them.
+"""The tables of the reference mix, as the peers store them.
 
 The small pinned tables are copied to every node, and decimals are stored as scaled integers.
 """
@@ -7,6 +7,7 @@ import tempfile
 from pathlib import Path
 
 import duckdb
+import pyarrow as pa
 
 # The columns that the queries read, with their PostgreSQL types. "?" marks a nullable column.
 TABLES = {
@@ -92,17 +93,27 @@ def find_sort_column(table: str) -> str:
     return min(TABLES[table], key=lambda name: TABLES[table][name] != "timestamp")
 
 
-def export_fragment(bundle: Path, node: str, table: str) -> bytes:
-    """Return the rows that `node` stores as tab-separated text, which both peers can load."""
+def read_fragment(bundle: Path, node: str, table: str) -> pa.Table:
+    """Returns the rows that `node` stores."""
     pattern = f"data/{'*' if table in REPLICATED_TABLES else node}/{table}.parquet"
-    if not any(bundle.glob(pattern)):
-        return b""
-    columns = ", ".join(DERIVED_COLUMNS.get(name, name) for name in TABLES[table])
+    columns = ", ".join(
+        f"({DERIVED_COLUMNS.get(name, name)})::{kind.rstrip('?')} AS {name}"
+        for name, kind in TABLES[table].items()
+    )
+    with duckdb.connect(config={"threads": 1}) as connection:
+        paths = list(bundle.glob(pattern))
+        sample_path = next(bundle.glob(f"data/*/{table}.parquet"))
+        rows = connection.read_parquet(list(map(str, paths or [sample_path])))
+        rows = rows.filter(str(bool(paths))).project(columns)
+        return rows.order(find_sort_column(table)).to_arrow_table()
+
+
+def export_fragment(bundle: Path, node: str, table: str) -> bytes:
+    """Returns the rows that `node` stores as tab-separated text, which ClickHouse and PostgreSQL load."""
     with (
         duckdb.connect(config={"threads": 1}) as connection,
-        tempfile.TemporaryDirectory() as directory,
+        tempfile.NamedTemporaryFile() as file,
     ):
-        path = Path(directory, "rows.tsv")
-        rows = connection.read_parquet(str(bundle / pattern)).project(columns)
-        rows.write_csv(str(path), sep="\t", na_rep="\\N", header=False)
-        return path.read_bytes()
+        rows = connection.from_arrow(read_fragment(bundle, node, table))
+        rows.write_csv(file.name, sep="\t", na_rep="\\N", header=False)
+        return Path(file.name).read_bytes()

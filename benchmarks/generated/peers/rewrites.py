@@ -1,4 +1,4 @@
-"""The queries of a generated bundle, rewritten in the peers' favour.
+"""The queries of the reference mix, rewritten in the peers' favour.
 
 Every filter, projection, partial aggregate and limit runs on the node that has the rows. A meter's
 readings and its row in `meters` can be on different nodes, so joins cannot be local. A join with a
@@ -6,19 +6,10 @@ large pinned table runs on that table's home, or fetches the selected keys first
 """
 
 import re
-from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable
+from typing import NamedTuple
 
-Rows = Sequence[Sequence[Any]]
-
-
-class Statement(NamedTuple):
-    sql: str
-    # The client sends the statement to the home of this table, or else to its own node.
-    home_table: str | None = None
-
-
-Client = Callable[[Statement], Rows]
+from peers.workload import Client, Statement
 
 
 class Gather(NamedTuple):
@@ -39,7 +30,8 @@ class Gather(NamedTuple):
 
 class Dialect(NamedTuple):
     format_gather: Callable[[Gather], str]
-    join_keyword: str
+    join_keyword: str = "JOIN"
+    has_typed_literals: bool = True
 
 
 class Rewriter:
@@ -50,7 +42,9 @@ class Rewriter:
     """
 
     def __init__(self, sql: str, dialect: Dialect, client: Client) -> None:
-        self.sql = re.sub(r"\b[a-z]\d?\.|TIMESTAMP |DATE ", "", sql)
+        self.sql = re.sub(r"\b[a-z]\d?\.", "", sql)
+        if not dialect.has_typed_literals:
+            self.sql = re.sub("TIMESTAMP |DATE ", "", self.sql)
         self.dialect = dialect
         self.client = client
 
@@ -62,7 +56,7 @@ class Rewriter:
 
     def find_window(self) -> str:
         return self.find_clause(
-            r"\w+ >= '[^']+' AND \w+ < '[^']+'( AND severity >= \d+)?"
+            r"\w+ >= \w* ?'[^']+' AND \w+ < \w* ?'[^']+'( AND severity >= \d+)?"
         )
 
     def gather_rows(
@@ -101,7 +95,7 @@ class Rewriter:
         )
 
     def find_days(self, column: str) -> str:
-        return self.find_clause(rf"{column} BETWEEN '[^']+' AND '[^']+'")
+        return self.find_clause(rf"{column} BETWEEN \w* ?'[^']+' AND \w* ?'[^']+'")
 
     def find_cents(self, column: str) -> str:
         """Return the lower bound on the decimal `column`, as a condition on its integer form."""
@@ -110,9 +104,8 @@ class Rewriter:
 
     def fetch_keys(self, table: str, key: str, condition: str) -> str:
         """Return a condition that `key` has one of the values that `condition` selects in `table`."""
-        rows = self.client(
-            Statement(f"SELECT DISTINCT {key} FROM {table} WHERE {condition}", table)
-        )
+        sql = f"SELECT DISTINCT {key} FROM {table} WHERE {condition}"
+        rows = list(self.client(Statement(sql, table)))
         return (
             f"{key} IN ({','.join(str(row[0]) for row in rows)})" if rows else "1 = 0"
         )
@@ -249,7 +242,7 @@ class Rewriter:
         return Statement(f"SELECT count(*) FROM ({meters}) AS m")
 
     def rewrite_marginal(self) -> Statement:
-        """Neither peer has inference, so it only fetches the model. That is a lower bound."""
+        """No peer has inference, so it only fetches the model. That is a lower bound."""
         return Statement(
             self.gather_rows("failure_model", "factor_id, variables, states, weight")
         )

@@ -1,0 +1,1 @@
+"""The comparison with other systems. docs/benchmarks.md has the method."""
