@@ -104,7 +104,11 @@ pub(crate) fn decide_retry(
     if attempt.has_mesh_changed {
         (state.backoff, state.has_lease_expired) = (Duration::ZERO, false);
     }
-    let unavailable_since = state.unavailable_since.take().unwrap_or(attempt.start_time);
+    let unavailable_since = state.unavailable_since.unwrap_or(attempt.start_time);
+    // Only a job that may have pinned every fragment interrupts the wait for one.
+    if attempt.has_started_job && !matches!(attempt.failure, Failure::Fault(Fault::Unreadable(_))) {
+        state.unavailable_since = None;
+    }
     let (mut refresh, mut is_delayed, mut burst_delay) = (None, false, Duration::ZERO);
     let is_avoidable = feedback.record_failure(&attempt.failure);
     match attempt.failure {
@@ -198,7 +202,9 @@ mod tests {
         let mut failures = vec![Failure::from(unavailable); 6];
         assert_eq!(find_refusal(&mut RetryState::default(), failures.clone()), Some(2));
         failures[2] = Failure::DISCONNECTED;
-        assert_eq!(find_refusal(&mut RetryState::default(), failures), Some(5));
+        assert_eq!(find_refusal(&mut RetryState::default(), failures.clone()), Some(5));
+        failures[2] = Fault::Unreadable(NodeId(1)).into();
+        assert_eq!(find_refusal(&mut RetryState::default(), failures), Some(3));
     }
 
     #[test]

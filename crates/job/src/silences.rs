@@ -18,12 +18,12 @@ use crate::JobNode;
 /// While the links of two adjacent dead nodes go down one by one, neither may be suspected for a moment.
 const RECOVERY_DELAY: Duration = Duration::from_secs(1);
 
-/// Of each node that was suspected and has not returned.
+/// Of each node that was suspected or unreachable, and has not returned.
 #[derive(Default)]
 pub(crate) struct Silences(Mutex<BTreeMap<NodeId, Silence>>);
 
 struct Silence {
-    suspicion_time: Instant,
+    start_time: Instant,
     /// Since when the node has been reachable and not suspected.
     recovery_time: Option<Instant>,
 }
@@ -40,8 +40,14 @@ pub(crate) async fn record_silences(node: Arc<JobNode>) {
             *recovery_time = recovery_time.or(Some(now)).filter(|_| !is_lost);
             !has_recovered
         });
-        for suspect in suspects.iter() {
-            silences.entry(suspect).or_insert(Silence { suspicion_time: now, recovery_time: None });
+        // A closed socket, or the loss of a relay, makes a node unreachable without a suspicion.
+        let unreachable_nodes =
+            state.get_topology().list_nodes().difference(state.get_reachable_nodes());
+        let suspicion_start = now.checked_sub(SUSPICION_TIMEOUT).unwrap_or(now);
+        let losses = suspects.iter().map(|suspect| (suspect, suspicion_start));
+        for (other, start_time) in losses.chain(unreachable_nodes.iter().map(|other| (other, now)))
+        {
+            silences.entry(other).or_insert(Silence { start_time, recovery_time: None });
         }
     }
 }
@@ -58,7 +64,7 @@ impl JobNode {
         let copies = catalog.get_candidates(home).iter().copied().chain([home]);
         let lost_copies = copies.filter(|&copy| !state.is_reachable(copy));
         let times: Option<Vec<Instant>> =
-            lost_copies.map(|copy| Some(silences.get(&copy)?.suspicion_time)).collect();
-        times?.into_iter().max()?.checked_sub(SUSPICION_TIMEOUT)
+            lost_copies.map(|copy| Some(silences.get(&copy)?.start_time)).collect();
+        times?.into_iter().max()
     }
 }
