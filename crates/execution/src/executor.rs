@@ -1,6 +1,7 @@
 //! The state that all ranks on a node share.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cutwise_collective::Communicator;
 use cutwise_inference::InferenceCache;
@@ -12,7 +13,7 @@ use futures::future::BoxFuture;
 use crate::exchange::SizeLog;
 use crate::export::ExportStores;
 use crate::program::{QueryProgram, RetainedOutputs, SizingProgram};
-use crate::stage::{Backlog, RunningScans};
+use crate::stage::{Backlog, Delegations, RunningScans, serve_delegations};
 
 /// Runs this node's ranks of all jobs.
 pub struct RankExecutor {
@@ -22,6 +23,7 @@ pub struct RankExecutor {
     pub export_stores: ExportStores,
     pub retained_outputs: RetainedOutputs,
     pub(crate) backlog: Backlog,
+    pub(crate) delegations: Arc<Delegations>,
     pub(crate) running_scans: RunningScans,
 }
 
@@ -34,10 +36,17 @@ impl RankExecutor {
             export_stores: ExportStores::default(),
             retained_outputs: RetainedOutputs::default(),
             backlog: Backlog::default(),
+            delegations: Arc::default(),
             running_scans: RunningScans::default(),
         });
         node.start_services(Arc::<Self>::downgrade(&executor));
+        serve_delegations(node, executor.backlog.clone());
         executor
+    }
+
+    /// Returns how many pipelines of this node's ranks other copies have computed.
+    pub fn count_delegated_pipelines(&self) -> u64 {
+        self.delegations.output_count.load(Relaxed)
     }
 }
 

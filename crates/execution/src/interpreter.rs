@@ -9,7 +9,7 @@ use cutwise_collective::Communicator;
 use cutwise_job::{JobResult, Rank};
 use cutwise_metadata::{HolderView, IndexDefinition, NamedIndex};
 use cutwise_operators::{LocalContext, Relation};
-use cutwise_runtime::{measure_cpu_time, run_compute_unless};
+use cutwise_runtime::run_compute_unless;
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Batch, Error, Result};
 use futures::channel::mpsc;
@@ -22,9 +22,9 @@ use crate::executor::RankExecutor;
 use crate::export::EXPORT_MEMORY_BYTES;
 use crate::program::{QueryProgram, compute_shape};
 use crate::stage::{
-    BacklogEntry, CacheMode, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, PipelineTask,
-    Profiler, Stage, StageGraph, StageId, StageOutput, StageOutputs, Work, get_operator_profiler,
-    update_stage_record,
+    BacklogEntry, CacheMode, Computation, Delegation, DelegationMode, MIN_TRACKED_ROW_COUNT,
+    Overflow, Pipeline, PipelineTask, Profiler, Stage, StageGraph, StageId, StageOutput,
+    StageOutputs, Work, get_operator_profiler, update_stage_record,
 };
 
 /// A stage holds at most this share of the node's memory, if its output can be streamed instead.
@@ -298,47 +298,55 @@ impl<'a> Interpreter<'a> {
         pipeline: Pipeline,
         overflow: Overflow,
     ) -> Result<StageOutput> {
-        let max_held_bytes = self.get_max_held_bytes();
-        let (pipeline, cache) = (Arc::new(pipeline), self.rank.node.cache.clone());
-        let mode =
-            if self.rank.is_snapshot_committed { self.program.cache_mode } else { CacheMode::Off };
-        let is_short = pipeline.is_short();
+        let (rank, pipeline) = (self.rank, Arc::new(pipeline));
+        let cache_mode =
+            if rank.is_snapshot_committed { self.program.cache_mode } else { CacheMode::Off };
         let _scan_guard =
-            self.executor.running_scans.wait_for_duplicate(self.rank, &pipeline, mode).await;
-        let backlog_entry = if is_short { None } else { self.admit_pipeline(&pipeline)? };
-        let create_listener = backlog_entry.as_ref().map(BacklogEntry::prepare_listener);
-        let task = PipelineTask { id, pipeline: pipeline.clone(), overflow, cache_mode: mode };
-        let compute_output = move |context: &LocalContext| {
-            let entry = OutputEntry::open(&cache, mode, &pipeline, context);
-            if let Some(entry) = &entry
-                && let Some(rows) = entry.find_output()?
-            {
-                return Ok((StageOutput::from(rows), None));
-            }
-            let progress_listener = create_listener.map(|create| create());
-            let context = &LocalContext { progress_listener, ..context.clone() };
-            let (output, cpu_time) =
-                measure_cpu_time(|| pipeline.compute_output(overflow, max_held_bytes, context));
-            let output = output?;
-            if let Some(entry) = entry.filter(|_| output.is_held()) {
-                entry.store_output(&output.rows.batch, cpu_time)?;
-            }
-            Ok((output, Some(cpu_time)))
+            self.executor.running_scans.wait_for_duplicate(rank, &pipeline, cache_mode).await;
+        let computation = Computation {
+            pipeline: pipeline.clone(),
+            overflow,
+            max_held_bytes: self.get_max_held_bytes(),
+            cache: rank.node.cache.clone(),
+            cache_mode,
+            context: self.create_context(),
         };
-        let (output, cpu_time) = match is_short {
-            true => self.compute(true, compute_output).await?,
-            false => task.run(self.rank, self.create_context(), compute_output).await?,
+        let (output, cpu_time) = if pipeline.is_short() {
+            run_compute_unless(true, move || computation.compute_output(None)).await?
+        } else {
+            let entry = self.admit_pipeline(&pipeline)?;
+            let output = match self.prepare_delegation(&computation, entry.is_some()) {
+                Some(delegation) => delegation.compute_output(computation, entry).boxed(),
+                None => computation.run(entry).boxed(),
+            };
+            PipelineTask { id, pipeline, overflow, cache_mode }.run(rank, output).await?
         };
-        match (cpu_time, backlog_entry) {
-            (Some(cpu_time), Some(entry)) => entry.record_cpu_time(cpu_time),
-            (Some(_), None) => {}
-            (None, _) => update_stage_record(id, |record| record.reused_count += 1),
+        if cpu_time.is_none() {
+            update_stage_record(id, |record| record.reused_count += 1);
         }
         Ok(output)
     }
 
+    fn prepare_delegation(
+        &self,
+        computation: &Computation,
+        is_tracked: bool,
+    ) -> Option<Delegation> {
+        let mode = self.program.delegation_mode;
+        // A copy returns a small output, and no profile of its operators.
+        if !(is_tracked || mode == DelegationMode::All)
+            || matches!(computation.overflow, Overflow::Skip | Overflow::Export)
+            || self.program.result_storage.is_export()
+            || self.program.is_profiled
+        {
+            return None;
+        }
+        let state = (&self.executor.delegations, &self.executor.backlog);
+        Delegation::prepare(self.rank, state, &computation.pipeline, mode)
+    }
+
     /// Refuses only the first long pipeline of a query, so that no finished work is discarded.
-    fn admit_pipeline(&self, pipeline: &Pipeline) -> Result<Option<BacklogEntry<'a>>> {
+    fn admit_pipeline(&self, pipeline: &Pipeline) -> Result<Option<BacklogEntry>> {
         let row_count = pipeline.count_input_rows(&self.rank.local);
         if row_count < MIN_TRACKED_ROW_COUNT {
             return Ok(None);

@@ -17,4 +17,4 @@ pub use program::{
     SizeCheck, SizingProgram, SizingResult, compute_shape, decode_row_directory, find_named_home,
     needs_central_tree,
 };
-pub use stage::CacheMode;
+pub use stage::{CacheMode, DelegationMode};

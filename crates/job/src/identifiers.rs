@@ -110,6 +110,11 @@ impl JobIdGenerator {
         }
     }
 
+    /// Returns an id of this node, which is scheduled as another coordinator's job of `priority`.
+    pub fn generate_local_id(&self, priority: Priority) -> JobId {
+        self.generate_id(Priority { coordinator: self.coordinator, ..priority })
+    }
+
     pub fn generate_id(&self, priority: Priority) -> JobId {
         let sequence = self.sequence.fetch_add(1, Relaxed);
         let suffix = match priority.timestamp {

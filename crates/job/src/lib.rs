@@ -12,6 +12,7 @@
 
 mod binding;
 mod coordinator;
+mod copies;
 mod dispatch;
 mod failure;
 mod group;
@@ -45,6 +46,7 @@ mod wire;
 
 pub use binding::{are_definitions_current, is_binding_valid};
 pub use coordinator::{Job, JobOutput, SnapshotOverlay};
+pub use copies::FragmentVersion;
 pub use failure::{Failure, Fault, JobResult, Stale};
 pub use group::{GroupOptions, WorkRequest};
 pub use identifiers::{JobId, JobIdGenerator, Priority};

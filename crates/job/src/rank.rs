@@ -15,7 +15,7 @@ use cutwise_operators::{LocalContext, Relation};
 use cutwise_runtime::trace::{
     MessageKey, record_answer, record_pin, record_receive, record_send, update_log,
 };
-use cutwise_runtime::{Digest, Share, Stopwatch, catch_panic, decode_message, run_compute};
+use cutwise_runtime::{Digest, Stopwatch, catch_panic, decode_message, run_compute};
 use cutwise_topology::Tree;
 use cutwise_trace::RankRecord;
 use cutwise_types::{NodeId, NodeSet, SqlState};
@@ -35,7 +35,8 @@ use crate::requests::JobRequest;
 use crate::retained::{RetainedPin, RetainedRank};
 use crate::wire::Header;
 use crate::{
-    CostClass, Failure, Fault, JobId, JobNode, JobResult, Program, RankLoad, SnapshotOverlay, Stale,
+    CostClass, Failure, Fault, JobId, JobNode, JobResult, Priority, Program, RankLoad,
+    SnapshotOverlay, Stale,
 };
 
 const PROGRAM_CHANNEL: usize = 1;
@@ -48,8 +49,7 @@ pub struct Rank {
     pub control_tree: Tree,
     /// The ranks that pin their fragments. The other members of the tree only relay.
     pub homes: NodeSet,
-    /// The account that the job is charged to.
-    pub share: Share,
+    pub priority: Priority,
     /// Has the pinned tables.
     pub local: LocalContext,
     /// False on a relay, and if the snapshot includes uncommitted writes. Then nothing that is
@@ -59,7 +59,9 @@ pub struct Rank {
     pub is_snapshot_retained: bool,
     /// Whether an earlier job has run the same program on the same snapshot.
     pub is_resumption: bool,
-    retained: Option<Arc<RetainedRank>>,
+    /// `None` on a relay.
+    pub(crate) pin: Option<RetainedPin>,
+    pub(crate) retained: Option<Arc<RetainedRank>>,
     /// Only in a member of a group.
     shared_work: Option<SharedWork>,
     /// This and `events` are set only on the coordinator.
@@ -118,6 +120,7 @@ impl Rank {
             control_tree: self.control_tree.clone(),
             homes: self.homes.clone(),
             local: self.local.clone(),
+            pin: self.pin.clone(),
             retained: self.retained.clone(),
             shared_work: self.shared_work.clone(),
             overlay: self.overlay.clone(),
@@ -348,7 +351,8 @@ impl RankTask {
             catalog,
             control_tree,
             homes: header.homes.clone(),
-            share: self.job.get_priority().get_share(),
+            priority: self.job.get_priority(),
+            pin: None,
             local,
             is_snapshot_committed: false,
             is_snapshot_retained: header.snapshot_access.get_read_id().is_some(),
@@ -489,6 +493,7 @@ impl RankTask {
             update_log(|log, _| log.pinned_row_count = row_count);
             (rank.local.tables, rank.is_snapshot_committed) = (pin.tables.clone(), true);
             self.retained.iter().for_each(|retained| retained.set_pin(pin.clone()));
+            rank.pin = Some(pin);
         }
         rank.shared_work.insert(shared_work).snapshot.get_logical_time()
     }
@@ -582,7 +587,7 @@ impl RankTask {
             ),
         };
         update_log(|log, _| log.pinned_row_count = report.row_counts.iter().sum());
-        rank.local.tables = tables;
+        (rank.local.tables, rank.pin) = (tables, Some(pin.clone()));
         rank.is_snapshot_committed = overlay.is_none();
         Ok((report, fence, Some(pin)))
     }

@@ -124,7 +124,7 @@ impl RetainedRanks {
         self.0.lock().entry((snapshot, rank)).or_insert_with(create_rank).clone()
     }
 
-    fn find_rank(&self, snapshot: JobId, rank: NodeId) -> Option<Arc<RetainedRank>> {
+    pub fn find_rank(&self, snapshot: JobId, rank: NodeId) -> Option<Arc<RetainedRank>> {
         self.0.lock().get(&(snapshot, rank)).cloned()
     }
 
@@ -161,6 +161,10 @@ impl RetainedRanks {
 }
 
 impl RetainedRank {
+    pub fn get_snapshot_id(&self) -> JobId {
+        self.snapshot
+    }
+
     /// Ends the earlier generation, whose abort the header of `job` may have overtaken.
     pub async fn begin_generation(
         &self,

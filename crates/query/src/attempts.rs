@@ -468,6 +468,7 @@ impl<'a> QueryRun<'a> {
             attempt_id: self.get_attempt_id(),
             max_join_time: attempt.planned.max_join_time,
             cache_mode,
+            delegation_mode: options.delegation_mode,
             is_first_attempt: self.attempt_count == 1,
             forces_streaming: options.forces_streaming,
             is_profiled: mode == Mode::ExplainAnalyze,

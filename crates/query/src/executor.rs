@@ -184,6 +184,10 @@ impl Executor {
         self.state.node.count_grouped_jobs()
     }
 
+    pub fn count_delegated_pipelines(&self) -> u64 {
+        self.state.ranks.count_delegated_pipelines()
+    }
+
     pub fn count_fences(&self) -> usize {
         self.state.node.count_fences()
     }

@@ -28,8 +28,8 @@ use std::time::Duration;
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 pub use cutwise_execution::{
-    CacheMode, ExportProgress, RetainedOutput, RetainedOutputs, RowDirectory, RowLocation,
-    RowsByHome, SpooledRows, decode_row_directory, find_named_home,
+    CacheMode, DelegationMode, ExportProgress, RetainedOutput, RetainedOutputs, RowDirectory,
+    RowLocation, RowsByHome, SpooledRows, decode_row_directory, find_named_home,
 };
 pub use cutwise_job::{
     JobNodeConfig as ExecutorConfig, RowSummaries, RowSummary, SnapshotLease, SnapshotOverlay,
@@ -76,6 +76,7 @@ pub struct QueryOptions {
     pub max_query_time: Duration,
     pub planner: PlannerOptions,
     pub cache_mode: CacheMode,
+    pub delegation_mode: DelegationMode,
     /// Whether the plan may be that of an earlier query with other literals.
     pub caches_plans: bool,
     /// Whether a query that has a `sharing_scope` may share its tree and its pins with other statements.
@@ -109,6 +110,7 @@ impl Default for QueryOptions {
             max_query_time: Duration::from_secs(60),
             planner: PlannerOptions::default(),
             cache_mode: CacheMode::On,
+            delegation_mode: DelegationMode::On,
             caches_plans: true,
             groups_jobs: true,
             forces_replanning: false,

@@ -200,6 +200,10 @@ impl Clients {
         } else {
             "SET cutwise.content_cache = 'all'; "
         };
+        // No pipeline is long enough to move to a copy by itself.
+        let delegates = self.history.lock().queries.len() % 5 < 2;
+        let prefix =
+            format!("{prefix}{}", ["", "SET cutwise.delegation = 'all'; "][usize::from(delegates)]);
         tracing::debug!("{prefix}{shape:?} on {node:?} starts");
         let text = format!("{prefix}{}", shape.format_sql());
         let (result, warnings) = self.run_sql_as(TestCluster::USER, node, &text).await?;

@@ -27,6 +27,7 @@ impl Service {
     pub const TRACE: Self = Self(11);
     pub const RECENT_WRITERS: Self = Self(12);
     pub const MODELS: Self = Self(13);
+    pub const DELEGATION: Self = Self(14);
     pub const REPLICATED_TABLES: Self = Self(20);
 }
 

@@ -245,6 +245,8 @@ fn draw_settings(choices: &mut Choices) -> String {
     // This takes no draw, so that the statements of a seed stay the same.
     if sql.len().is_multiple_of(4) {
         sql += "; SET cutwise.force_export = on";
+    } else if sql.len().is_multiple_of(3) {
+        sql += "; SET cutwise.delegation = 'all'";
     }
     if choices.draw_boolean(30) {
         sql += &format!(

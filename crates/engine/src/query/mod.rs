@@ -14,7 +14,7 @@ use std::time::Duration;
 use cutwise_algebra::Plan;
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_query::{
-    CacheMode, ExportOptions, QueryOptions, QueryRequest, RowSummary, SharingScope,
+    CacheMode, DelegationMode, ExportOptions, QueryOptions, QueryRequest, RowSummary, SharingScope,
     SnapshotOverlay, SpooledRows,
 };
 use cutwise_runtime::{Reservation, run_compute};
@@ -27,8 +27,9 @@ use parking_lot::Mutex;
 use crate::query::loss_warnings::{list_scanned_homes, track_incomplete_homes};
 use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::session::settings::{
-    APPLICATION_NAME, CONTENT_CACHE, FORCE_REPLANNING, FORCE_RESUMPTION, FORCE_STREAMING,
-    JOB_GROUPS, MAX_QUERY_TIME, PLAN_CACHE, QUERY_SHARING, SKIP_UNREAD_WRITES, UNAVAILABLE_TIMEOUT,
+    APPLICATION_NAME, CONTENT_CACHE, DELEGATION, FORCE_REPLANNING, FORCE_RESUMPTION,
+    FORCE_STREAMING, JOB_GROUPS, MAX_QUERY_TIME, PLAN_CACHE, QUERY_SHARING, SKIP_UNREAD_WRITES,
+    UNAVAILABLE_TIMEOUT,
 };
 use crate::{ResultSet, Session, StatementResult, TransactionStatus};
 
@@ -362,6 +363,11 @@ impl Session {
                 "off" => CacheMode::Off,
                 "all" => CacheMode::All,
                 _ => CacheMode::On,
+            },
+            delegation_mode: match settings.get_value(DELEGATION)? {
+                "off" => DelegationMode::Off,
+                "all" => DelegationMode::All,
+                _ => DelegationMode::On,
             },
             caches_plans: settings.has_value(PLAN_CACHE, "on"),
             groups_jobs: settings.has_value(JOB_GROUPS, "on"),

@@ -24,6 +24,7 @@ pub const CONTENT_CACHE: &str = "cutwise.content_cache";
 pub const QUERY_SHARING: &str = "cutwise.query_sharing";
 pub const PLAN_CACHE: &str = "cutwise.plan_cache";
 pub const SKIP_UNREAD_WRITES: &str = "cutwise.skip_unread_writes";
+pub const DELEGATION: &str = "cutwise.delegation";
 pub const JOB_GROUPS: &str = "cutwise.job_groups";
 pub const PRIORITY: &str = "cutwise.priority";
 // Only a build with the feature `testing` defines the next five settings. `QueryOptions`,
@@ -106,6 +107,7 @@ const DEFINITIONS: &[Definition] = &[
     define(CONTENT_CACHE, "on", Domain::Choice(&["on", "off", "all"]), "Whether unchanged messages and stage outputs are reused. It never changes an answer."),
     define(PLAN_CACHE, "on", Domain::Boolean, "Whether a query reuses the plan of one with other literals. It never changes an answer."),
     define(SKIP_UNREAD_WRITES, "on", Domain::Boolean, "Whether a query ignores concurrent writes that its filters exclude. It never changes an answer."),
+    define(DELEGATION, "on", Domain::Choice(&["on", "off", "all"]), "Whether a busy node lets a replica run a long scan. It never changes an answer."),
     define(JOB_GROUPS, "on", Domain::Boolean, "Whether different statements that wait on this node share one snapshot."),
     define(QUERY_SHARING, "on", Domain::Boolean, "Whether identical statements that wait on this node run once."),
     #[cfg(feature = "testing")]

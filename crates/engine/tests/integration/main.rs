@@ -15,6 +15,7 @@ mod ddl_conflicts;
 mod ddl_histories;
 mod ddl_model;
 mod ddl_recovery;
+mod delegation;
 mod distributed_writes;
 mod equal_values;
 mod erasure;

@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::index_checks::IndexChecks;
 use crate::executor::RankExecutor;
 use crate::interpreter::{HolderViewFuture, Interpreter, ProgramContext};
-use crate::stage::{CacheMode, Pipeline, Profiler, StageGraph, record_second_run};
+use crate::stage::{CacheMode, DelegationMode, Pipeline, Profiler, StageGraph, record_second_run};
 
 const FIRST_RUN_CHANNEL: usize = 0;
 const SECOND_RUN_CHANNEL: usize = 1;
@@ -52,6 +52,7 @@ pub struct QueryProgram {
     /// See `LocalContext::max_join_time`.
     pub max_join_time: Option<Duration>,
     pub cache_mode: CacheMode,
+    pub delegation_mode: DelegationMode,
     pub is_first_attempt: bool,
     /// Whether every pipeline's output counts as too large to hold.
     pub forces_streaming: bool,

@@ -36,6 +36,10 @@ const OVERLOAD_WAIT_SECONDS: f64 = 6.0;
 const SIMILAR_COST_RATIO: f64 = 2.0;
 /// This many pipelines may run whatever their cost.
 const MIN_RUNNING_COUNT: usize = 3;
+/// A pipeline is expected to wait for this part of the time that it has waited.
+const FUTURE_WAIT_RATIO: f64 = 0.5;
+/// The cores are busy if they delay a pipeline by this part of its own time.
+const BUSY_WAIT_RATIO: f64 = 0.25;
 /// The weight of a new measurement.
 const SMOOTHING_FACTOR: f64 = 0.25;
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
@@ -67,10 +71,22 @@ struct Progress {
 }
 
 /// Counts toward the backlog until it is dropped.
-pub(crate) struct BacklogEntry<'a> {
-    backlog: &'a Backlog,
+pub(crate) struct BacklogEntry {
+    backlog: Backlog,
     id: u64,
     work: Work,
+}
+
+/// What a running pipeline is expected to take.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Forecast {
+    pub shape: u32,
+    /// The CPU time of a whole run.
+    pub total_seconds: f64,
+    /// The time until this run ends.
+    pub local_seconds: f64,
+    /// Whether this run and other pipelines delay each other.
+    pub has_competition: bool,
 }
 
 impl Default for Backlog {
@@ -98,7 +114,7 @@ impl Backlog {
     }
 
     /// Fails with SQLSTATE 53000 if `work` `is_refusable` and would wait too long.
-    pub fn admit_work(&self, work: Work, is_refusable: bool) -> Result<BacklogEntry<'_>> {
+    pub fn admit_work(&self, work: Work, is_refusable: bool) -> Result<BacklogEntry> {
         let mut state = self.0.lock();
         let share = ComputeOwner::get_current_share();
         let (seconds, running) = state.estimate_costs(work, share);
@@ -134,7 +150,39 @@ impl Backlog {
                 cpu_seconds: 0.0,
             },
         );
-        Ok(BacklogEntry { backlog: self, id, work })
+        Ok(BacklogEntry { backlog: self.clone(), id, work })
+    }
+
+    /// Stops counting the entry `id`, whose computation may take a moment to end.
+    pub fn remove_entry(&self, id: u64) {
+        self.0.lock().running.remove(&id);
+    }
+
+    /// Returns `None` until the cost of the entry `id` has been measured or extrapolated.
+    pub fn forecast_entry(&self, id: u64) -> Option<Forecast> {
+        let state = self.0.lock();
+        let progress = state.running.get(&id)?;
+        let total_seconds = state.estimate_total_seconds(progress)?;
+        let remaining_seconds = total_seconds - progress.cpu_seconds;
+        let competing_seconds = state.estimate_wait_seconds(remaining_seconds, Some(id));
+        // That includes all other causes, such as a slow machine.
+        let waited_seconds = progress.start_time.elapsed().as_secs_f64() - progress.cpu_seconds;
+        Some(Forecast {
+            shape: progress.work.shape,
+            total_seconds,
+            local_seconds: remaining_seconds
+                + competing_seconds.max(FUTURE_WAIT_RATIO * waited_seconds),
+            has_competition: competing_seconds > BUSY_WAIT_RATIO * remaining_seconds,
+        })
+    }
+
+    /// Returns how long the running pipelines would delay a new one of `seconds`.
+    pub fn estimate_wait_seconds(&self, seconds: f64) -> f64 {
+        self.0.lock().estimate_wait_seconds(seconds, None)
+    }
+
+    pub fn is_busy(&self, seconds: f64) -> bool {
+        self.estimate_wait_seconds(seconds) > BUSY_WAIT_RATIO * seconds
     }
 }
 
@@ -149,6 +197,26 @@ fn measure_wait_seconds(seconds: f64, running: &[(f64, Duration)]) -> f64 {
 }
 
 impl State {
+    fn estimate_total_seconds(&self, progress: &Progress) -> Option<f64> {
+        let Work { shape, row_count } = progress.work;
+        // The literals decide how much a scan skips, so a run's own progress is the better measure.
+        let seconds = match progress.cpu_seconds > SHORT_SECONDS {
+            true => progress.extrapolate_seconds(),
+            false => self.row_seconds.peek(&shape)? * row_count as f64,
+        };
+        Some(seconds.max(progress.cpu_seconds))
+    }
+
+    /// Returns how long the pipelines other than `own_id` would delay one of `seconds`.
+    fn estimate_wait_seconds(&self, seconds: f64, own_id: Option<u64>) -> f64 {
+        let others = self.running.iter().filter(|(id, _)| Some(**id) != own_id);
+        let delays = others.map(|(_, progress)| {
+            let total_seconds = self.estimate_total_seconds(progress).unwrap_or(SHORT_SECONDS);
+            (total_seconds - progress.cpu_seconds).min(seconds)
+        });
+        ((seconds + delays.sum::<f64>()) / self.core_count - seconds).max(0.0)
+    }
+
     /// Returns the CPU seconds of `work`, and those and the age of each running pipeline of `share`.
     fn estimate_costs(&self, work: Work, share: Share) -> (f64, Vec<(f64, Duration)>) {
         let mut unmeasured = Vec::from_iter(self.running.values().filter(|progress| {
@@ -180,17 +248,22 @@ impl Progress {
     }
 }
 
-impl BacklogEntry<'_> {
-    /// The pipeline's thread calls the result when it starts, to get the listener for its scans.
-    pub fn prepare_listener(&self) -> impl FnOnce() -> Arc<dyn Fn(usize) + Send + Sync> + use<> {
-        let (backlog, id) = (self.backlog.clone(), self.id);
-        move || {
-            let start_time = read_thread_cpu_time();
-            Arc::new(move |row_count| {
-                let cpu_time = read_thread_cpu_time().saturating_sub(start_time);
-                backlog.record_progress(id, row_count, cpu_time);
-            })
-        }
+impl BacklogEntry {
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn get_work(&self) -> Work {
+        self.work
+    }
+
+    /// Returns the listener for the pipeline's scans. Call it on the pipeline's thread, when that starts.
+    pub fn create_listener(&self) -> Arc<dyn Fn(usize) + Send + Sync> {
+        let (backlog, id, start_time) = (self.backlog.clone(), self.id, read_thread_cpu_time());
+        Arc::new(move |row_count| {
+            let cpu_time = read_thread_cpu_time().saturating_sub(start_time);
+            backlog.record_progress(id, row_count, cpu_time);
+        })
     }
 
     pub fn record_cpu_time(self, cpu_time: Duration) {
@@ -201,9 +274,9 @@ impl BacklogEntry<'_> {
     }
 }
 
-impl Drop for BacklogEntry<'_> {
+impl Drop for BacklogEntry {
     fn drop(&mut self) {
-        self.backlog.0.lock().running.remove(&self.id);
+        self.backlog.remove_entry(self.id);
     }
 }
 
@@ -243,6 +316,28 @@ mod tests {
         );
         let admission = async { backlog.admit_work(long, true).is_ok() };
         assert!(ComputeOwner::new(Share(1), 0).enclose_future(admission).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_forecast_counts_competing_pipelines_and_a_slow_core() {
+        let backlog = Backlog::new(1);
+        let start_pipeline = |shape| {
+            let entry = backlog.admit_work(Work { shape, row_count: 1000 }, true).unwrap();
+            assert!(backlog.forecast_entry(entry.id).is_none());
+            backlog.record_progress(entry.id, 125, Duration::from_millis(125));
+            entry
+        };
+        let summarize = |entry: &BacklogEntry| {
+            let forecast = backlog.forecast_entry(entry.id).unwrap();
+            (forecast.total_seconds, forecast.local_seconds, forecast.has_competition)
+        };
+        let first = start_pipeline(1);
+        assert_eq!(summarize(&first), (1.0, 0.875, false));
+        let second = start_pipeline(2);
+        assert_eq!(summarize(&second), (1.0, 1.75, true));
+        backlog.remove_entry(second.id);
+        tokio::time::sleep(Duration::from_millis(2125)).await;
+        assert_eq!(summarize(&first), (1.0, 1.875, false));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cutwise_job::Rank;
+use cutwise_runtime::count_cores;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
@@ -14,8 +15,10 @@ use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 use super::reuse::MIN_ROW_COUNT;
 use super::{CacheMode, Pipeline};
 
-/// The first output may not be kept, and then a wait only leaves further cores idle.
+/// The first output may not be kept, and then a longer wait leaves further cores idle.
 const MAX_WAIT: Duration = Duration::from_millis(250);
+/// Applies on a node with one core, where a second run would only slow the first.
+const MAX_SINGLE_CORE_WAIT: Duration = Duration::from_secs(5);
 
 type Lock = tokio::sync::Mutex<()>;
 
@@ -37,7 +40,11 @@ impl RunningScans {
         {
             return None;
         }
-        let key = Xxh3DefaultBuilder::new().hash_one((rank.id(), rank.share.0, &pipeline.plan));
+        let key = Xxh3DefaultBuilder::new().hash_one((
+            rank.id(),
+            rank.priority.get_share().0,
+            &pipeline.plan,
+        ));
         let lock = {
             let mut locks = self.0.lock();
             locks.retain(|_, lock| lock.strong_count() > 0);
@@ -45,6 +52,7 @@ impl RunningScans {
             locks.insert(key, Arc::downgrade(&lock));
             lock
         };
-        tokio::time::timeout(MAX_WAIT, lock.lock_owned()).await.ok()
+        let max_wait = if count_cores() == 1 { MAX_SINGLE_CORE_WAIT } else { MAX_WAIT };
+        tokio::time::timeout(max_wait, lock.lock_owned()).await.ok()
     }
 }

@@ -5,6 +5,8 @@
 //! for the stages that its pipeline reads.
 
 mod backlog;
+mod computation;
+mod delegation;
 mod duplicates;
 mod graph;
 mod pipeline;
@@ -14,6 +16,9 @@ mod spill;
 mod suspension;
 
 pub(crate) use self::backlog::{Backlog, BacklogEntry, MIN_TRACKED_ROW_COUNT, Work};
+pub(crate) use self::computation::Computation;
+pub use self::delegation::DelegationMode;
+pub(crate) use self::delegation::{Delegation, Delegations, serve_delegations};
 pub(crate) use self::duplicates::RunningScans;
 pub(crate) use self::graph::{Stage, StageGraph, StageId};
 pub(crate) use self::pipeline::{OutputSize, Overflow, Pipeline, StageOutput, StageOutputs};

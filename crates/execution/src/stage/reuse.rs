@@ -27,9 +27,10 @@ pub(super) const MIN_ROW_COUNT: u64 = 100_000;
 /// about ten times as long as naming that row.
 const MIN_CPU_TIME: Duration = Duration::from_millis(10);
 const INPUT_ROW_TIME: Duration = Duration::from_nanos(2500);
-/// An output that took `MIN_BRIEF_CPU_TIME` is kept for the queries that other coordinators send at once.
+/// An output that took `MIN_BRIEF_CPU_TIME` is kept for the queries that other coordinators send at once,
+/// and for the next attempt. Under faults and overload, those arrive seconds later.
 const MIN_BRIEF_CPU_TIME: Duration = Duration::from_micros(1500);
-const BRIEF_RETENTION: Duration = Duration::from_secs(2);
+const BRIEF_RETENTION: Duration = Duration::from_secs(10);
 
 /// What a query keeps in, and takes from, the content cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,18 +4,17 @@
 //! goes to the replicas. Otherwise each crash would repeat a whole rank, however long ago it finished.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_encoding::{decode_batch, encode_batch};
 use cutwise_job::Rank;
-use cutwise_operators::{LocalContext, Relation};
+use cutwise_operators::Relation;
 use cutwise_runtime::{Digest, run_compute};
 use cutwise_types::Result;
-use futures::FutureExt;
 use futures::future::BoxFuture;
 
+use super::computation::TimedOutput;
 use super::reuse::{compute_output_name, justifies_name};
 use super::{CacheMode, Overflow, Pipeline, StageId, StageOutput};
 use crate::exchange::estimate_sorted_bytes;
@@ -23,9 +22,6 @@ use crate::exchange::estimate_sorted_bytes;
 const MIN_REPLICATED_CPU_TIME: Duration = Duration::from_millis(500);
 /// For each second of CPU time, a replicated output may take a tenth of a second of a 2 Mbit/s link.
 const REPLICATED_BYTES_PER_SECOND: f64 = 25e3;
-
-/// The CPU time is `None` if the output was reused.
-pub(crate) type TimedOutput = (StageOutput, Option<Duration>);
 
 #[derive(Clone)]
 pub(crate) struct PipelineTask {
@@ -38,14 +34,7 @@ pub(crate) struct PipelineTask {
 /// A started computation. Dropping it cancels that.
 struct PipelineRun {
     task: PipelineTask,
-    is_cancelled: Arc<AtomicBool>,
     output: BoxFuture<'static, Result<TimedOutput>>,
-}
-
-impl Drop for PipelineRun {
-    fn drop(&mut self) {
-        self.is_cancelled.store(true, Relaxed);
-    }
 }
 
 /// Passes an unfinished run to its rank when it is dropped.
@@ -63,12 +52,11 @@ impl Drop for RunGuard<'_> {
 }
 
 impl PipelineTask {
-    /// Returns the output of `compute_output`, or of the same computation of an earlier generation.
+    /// Returns `output`, or that of the same computation of an earlier generation.
     pub async fn run(
         self,
         rank: &Rank,
-        context: LocalContext,
-        compute_output: impl FnOnce(&LocalContext) -> Result<TimedOutput> + Send + 'static,
+        output: BoxFuture<'static, Result<TimedOutput>>,
     ) -> Result<TimedOutput> {
         let is_same_stage =
             |run: &PipelineRun| (run.task.id, run.task.overflow) == (self.id, self.overflow);
@@ -89,12 +77,7 @@ impl PipelineTask {
             return Ok((output, None));
         }
         let is_adopted = guard.run.is_some();
-        let run = guard.run.get_or_insert_with(|| {
-            let is_cancelled = Arc::<AtomicBool>::default();
-            let context = LocalContext { is_cancelled: is_cancelled.clone(), ..context };
-            let output = run_compute(move || compute_output(&context)).boxed();
-            PipelineRun { task: self, is_cancelled, output }
-        });
+        let run = guard.run.get_or_insert(PipelineRun { task: self, output });
         let (result, task) = ((&mut run.output).await, run.task.clone());
         guard.run = None;
         let (output, cpu_time) = result?;

@@ -4,7 +4,7 @@ use cutwise_engine::Node;
 use cutwise_storage::{CopyStatus, TableStatus};
 use cutwise_types::NodeId;
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -80,6 +80,11 @@ pub fn render_metrics(node: &Node) -> Response {
         "shared_queries",
         "Queries that joined an identical one",
         queries.shared_count,
+    );
+    registry.register(
+        "delegated_pipelines",
+        "Pipelines that another copy has computed for this node",
+        ConstCounter::new(node.executor.count_delegated_pipelines()),
     );
     encode_metrics(&registry)
 }

@@ -1,0 +1,303 @@
+//! Moves a long pipeline from a busy or slow node to another copy of its fragment.
+//!
+//! Every pipeline starts on its rank's host, which measures it. If a copy would finish it sooner, that
+//! copy gets the operators and their inputs, reads the pinned position, and returns the output. The rank
+//! takes one output and continues, so no other rank can tell. After any failure it computes the output
+//! itself. See journal/design/delegation.md.
+
+mod protocol;
+mod server;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use cutwise_job::{FragmentVersion, JobId, JobNode, Priority, Rank};
+use cutwise_operators::Relation;
+use cutwise_runtime::encode_message;
+use cutwise_transport::{Class, Service};
+use cutwise_types::{NodeId, Result};
+use futures::future::join_all;
+use lru::LruCache;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use self::protocol::{DelegatedPipeline, DelegationRequest, Outcome, decode_output};
+pub(crate) use self::server::serve_delegations;
+use super::backlog::Forecast;
+use super::computation::{Computation, TimedOutput};
+use super::{Backlog, BacklogEntry, Pipeline};
+
+/// How often a running pipeline compares its own node with the copies.
+const CHECK_INTERVAL: Duration = Duration::from_millis(40);
+/// The least time between two probes for one pipeline.
+const PROBE_INTERVAL: Duration = Duration::from_millis(300);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
+/// A shorter pipeline overtakes the long ones on its own node.
+const MIN_CPU_SECONDS: f64 = 0.04;
+/// A copy must be expected to finish this much earlier.
+const MIN_GAIN_SECONDS: f64 = 0.1;
+/// Bounds the links' bytes and the copies' memory that one node's delegations take.
+const MAX_DELEGATION_COUNT: usize = 8;
+/// The rate at which inputs and outputs are assumed to travel: half of a link of 2 Mbit/s.
+const BYTES_PER_SECOND: f64 = 125e3;
+/// The size of rows in memory over their size in a message, before they are encoded.
+const COMPRESSION_RATIO: usize = 6;
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// A copy stops after this many times the time that the rank's own node was expected to take.
+const TIMEOUT_FACTOR: f64 = 3.0;
+const MIN_TIMEOUT: Duration = Duration::from_secs(5);
+const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DelegationMode {
+    Off,
+    On,
+    /// Every pipeline that scans a fragment runs on a copy first. That only adds round trips, so it is
+    /// for tests, whose pipelines are short (journal/design/delegation.md).
+    All,
+}
+
+/// What the delegations of one node share.
+pub(crate) struct Delegations {
+    /// The copy and the CPU seconds of each pipeline that is away. A probe may overtake those.
+    running: Mutex<BTreeMap<JobId, (NodeId, f64)>>,
+    /// The shapes of pipelines whose output was too large to return.
+    large_shapes: Mutex<LruCache<u32, ()>>,
+    /// The outputs that copies have returned.
+    pub output_count: AtomicU64,
+}
+
+impl Default for Delegations {
+    fn default() -> Self {
+        Self {
+            running: Mutex::default(),
+            large_shapes: Mutex::new(LruCache::new(SHAPE_CAPACITY)),
+            output_count: AtomicU64::new(0),
+        }
+    }
+}
+
+/// One pipeline's option to run on a copy.
+pub(crate) struct Delegation {
+    node: Arc<JobNode>,
+    state: Arc<Delegations>,
+    backlog: Backlog,
+    version: FragmentVersion,
+    priority: Priority,
+    is_forced: bool,
+}
+
+/// A pipeline that runs on `host`. Dropping it stops that.
+struct RemoteRun<'a> {
+    delegation: &'a Delegation,
+    id: JobId,
+    host: NodeId,
+    /// That of the rank's own node, when the pipeline left it.
+    forecast: Forecast,
+    is_running: bool,
+}
+
+impl Drop for RemoteRun<'_> {
+    fn drop(&mut self) {
+        self.delegation.state.running.lock().remove(&self.id);
+        if self.is_running {
+            let request = encode_message(&DelegationRequest::Cancel(self.id));
+            // Without it, the copy stops at its timeout.
+            self.delegation
+                .node
+                .mesh
+                .send(self.host, Service::DELEGATION, Class::Control, request)
+                .ok();
+        }
+    }
+}
+
+impl Delegation {
+    /// Returns `None` if no copy could run `pipeline`.
+    pub fn prepare(
+        rank: &Rank,
+        (state, backlog): (&Arc<Delegations>, &Backlog),
+        pipeline: &Pipeline,
+        mode: DelegationMode,
+    ) -> Option<Self> {
+        let mut tables = pipeline.list_fragments(&rank.local).map(|(table, _)| table).peekable();
+        if mode == DelegationMode::Off || tables.peek().is_none() || pipeline.reads_spilled_rows() {
+            return None;
+        }
+        Some(Self {
+            version: rank.find_version(tables)?,
+            node: rank.node.clone(),
+            state: state.clone(),
+            backlog: backlog.clone(),
+            priority: rank.priority,
+            is_forced: mode == DelegationMode::All,
+        })
+    }
+
+    /// Returns the output of `computation`, from this node or from a copy.
+    pub async fn compute_output(
+        self,
+        computation: Computation,
+        entry: Option<BacklogEntry>,
+    ) -> Result<TimedOutput> {
+        if self.is_forced {
+            let forecast = Forecast { local_seconds: 10.0, ..Forecast::default() };
+            let hosts = self.node.list_copies(&self.version);
+            if let Some(index) = (self.node.draw_random() as usize).checked_rem(hosts.len()) {
+                let remote = self.reserve_host(hosts[index], forecast);
+                if let Some(output) = self.run_remotely(remote, &computation).await {
+                    return Ok(output);
+                }
+            }
+            return computation.run(entry).await;
+        }
+        let Some(entry) = entry else { return computation.run(None).await };
+        let (entry_id, work) = (entry.get_id(), entry.get_work());
+        let mut local = Box::pin(computation.run(Some(entry)));
+        let remote = tokio::select! {
+            biased;
+            result = &mut local => return result,
+            remote = self.wait_for_faster_copy(entry_id, &computation.pipeline) => remote,
+        };
+        let forecast = remote.forecast;
+        let (mut remote, failure) = (pin!(self.run_remotely(remote, &computation)), Notify::new());
+        let compute_locally = async {
+            // A node that is only slow keeps its own run, which delays no other pipeline.
+            if !forecast.has_competition {
+                return local.await;
+            }
+            drop(local);
+            tokio::select! {
+                biased;
+                () = failure.notified() => {}
+                () = self.wait_for_local_turn(forecast) => {}
+            }
+            computation.run(self.backlog.admit_work(work, false).ok()).await
+        };
+        let compute_remotely = async {
+            let Some(output) = remote.as_mut().await else {
+                failure.notify_one();
+                return std::future::pending().await;
+            };
+            output
+        };
+        tokio::select! {
+            biased;
+            result = compute_locally => result,
+            output = compute_remotely => Ok(output),
+        }
+    }
+
+    /// Waits until this node's cores are free, or the copy has taken as long as they would have.
+    async fn wait_for_local_turn(&self, forecast: Forecast) {
+        let deadline = Instant::now() + Duration::from_secs_f64(forecast.local_seconds);
+        while Instant::now() < deadline && self.backlog.is_busy(forecast.total_seconds) {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_faster_copy(&self, entry_id: u64, pipeline: &Pipeline) -> RemoteRun<'_> {
+        let mut delay = CHECK_INTERVAL;
+        loop {
+            sleep(std::mem::replace(&mut delay, CHECK_INTERVAL)).await;
+            let input_bytes = pipeline.relations.values().map(|rows| rows.batch.estimate_bytes());
+            let input_bytes = input_bytes.sum::<usize>() / COMPRESSION_RATIO;
+            // Returns the forecast if a copy that first waits for `wait_seconds` would be faster.
+            let find_gain = |wait_seconds: f64| {
+                let forecast = self.backlog.forecast_entry(entry_id)?;
+                let remote_seconds =
+                    wait_seconds + input_bytes as f64 / BYTES_PER_SECOND + forecast.total_seconds;
+                (forecast.total_seconds >= MIN_CPU_SECONDS
+                    && remote_seconds + MIN_GAIN_SECONDS < forecast.local_seconds
+                    && input_bytes < MAX_MESSAGE_BYTES
+                    && self.state.running.lock().len() < MAX_DELEGATION_COUNT
+                    && !self.state.large_shapes.lock().contains(&forecast.shape))
+                .then_some(forecast)
+            };
+            let Some(forecast) = find_gain(0.0) else { continue };
+            delay = PROBE_INTERVAL;
+            // The pipelines of this node probe at the same time, and must see each other's choice.
+            if let Some((host, wait_seconds)) = self.probe_copies(forecast.total_seconds).await
+                && let Some(forecast) = find_gain(wait_seconds)
+            {
+                if forecast.has_competition {
+                    self.backlog.remove_entry(entry_id);
+                }
+                return self.reserve_host(host, forecast);
+            }
+        }
+    }
+
+    /// Returns the copy that would delay a pipeline of `seconds` least, and that delay.
+    async fn probe_copies(&self, seconds: f64) -> Option<(NodeId, f64)> {
+        let request = &DelegationRequest::Probe { version: self.version.clone(), seconds };
+        let probe_host = |host: NodeId| async move {
+            let start_time = Instant::now();
+            let reply = self.node.mesh.send_request::<Option<f64>, _>(host, request, PROBE_TIMEOUT);
+            Some((host, reply.await.ok()??, start_time.elapsed()))
+        };
+        let replies = join_all(self.node.list_copies(&self.version).into_iter().map(probe_host));
+        let replies = replies.await.into_iter().flatten();
+        let running = self.state.running.lock();
+        let delays = replies.map(|(host, wait_seconds, round_trip)| {
+            let others = running.values().filter(|(other_host, _)| *other_host == host);
+            let known_seconds: f64 = others.map(|(_, other)| other.min(seconds)).sum();
+            (host, wait_seconds.max(known_seconds) + round_trip.as_secs_f64())
+        });
+        delays.min_by(|left, right| left.1.total_cmp(&right.1))
+    }
+
+    fn reserve_host(&self, host: NodeId, forecast: Forecast) -> RemoteRun<'_> {
+        let id = self.node.job_ids.generate_local_id(self.priority);
+        self.state.running.lock().insert(id, (host, forecast.total_seconds));
+        RemoteRun { delegation: self, id, host, forecast, is_running: false }
+    }
+
+    /// Returns `None` after any failure. The rank's own run then finds the errors of the query.
+    async fn run_remotely(
+        &self,
+        mut run: RemoteRun<'_>,
+        computation: &Computation,
+    ) -> Option<TimedOutput> {
+        let RemoteRun { id, host, forecast, .. } = run;
+        let max_bytes =
+            ((forecast.local_seconds * BYTES_PER_SECOND) as usize).min(MAX_MESSAGE_BYTES);
+        let timeout =
+            MIN_TIMEOUT.max(Duration::from_secs_f64(TIMEOUT_FACTOR * forecast.local_seconds));
+        let call = async {
+            let version = self.version.clone();
+            let pipeline =
+                DelegatedPipeline::encode(computation, version, max_bytes, timeout).await;
+            let request = DelegationRequest::Run(id, pipeline.ok()??);
+            run.is_running = true;
+            let outcome = self.node.mesh.send_request(host, &request, timeout).await;
+            run.is_running = outcome.is_err();
+            tracing::debug!(
+                ?id,
+                ?host,
+                ?forecast,
+                is_lost = run.is_running,
+                "a delegation has ended"
+            );
+            let (bytes, cpu_time) = match outcome.ok()? {
+                Outcome::Rows { bytes, cpu_time } => (bytes, cpu_time),
+                Outcome::TooLarge => {
+                    self.state.large_shapes.lock().put(forecast.shape, ());
+                    return None;
+                }
+                Outcome::Failed => return None,
+            };
+            let rows: Relation = decode_output(computation, bytes, cpu_time).await.ok()?;
+            self.state.output_count.fetch_add(1, Relaxed);
+            Some((rows.into(), Some(cpu_time)))
+        };
+        // The job has sunk below the other computations, and its encoding must not wait for them.
+        self.priority.create_compute_owner().enclose_future(call).await
+    }
+}
