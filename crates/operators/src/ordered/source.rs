@@ -57,27 +57,39 @@ pub(crate) struct OrderSummary {
 }
 
 impl OrderSummary {
-    /// Estimates the distinct values of `bucket`, a nondecreasing function of `time`.
+    /// Estimates the distinct values of `bucket`, a nondecreasing function of `time`. It assumes that a
+    /// row has each time between two samples, so the caller bounds the result by the distinct times.
     pub fn count_buckets(&self, bucket: &Expr, time: ColumnId) -> Option<u64> {
-        const SUBDIVISION_COUNT: i64 = 256;
+        const SUBDIVISION_COUNT: u64 = 256;
         let count_images = |sample_times| {
             let mut images =
                 Self { sample_times, ..Self::default() }.map_times(bucket, time)?.sample_times;
             images.dedup();
             Some(images.len() as u64)
         };
-        let mut times = self.sample_times.clone();
-        times.dedup();
-        let count = count_images(times.clone())?;
-        let Some(&[start, end, ..]) = times.get(times.len() / 2..) else { return Some(count) };
-        // The samples miss the buckets between them, which are counted for a typical gap.
-        let step = end.checked_sub(start)?.div_euclid(SUBDIVISION_COUNT).max(1);
-        let gap_count = count_images((start..end).step_by(step as usize).collect())?;
-        Some(if gap_count > 2 && times.len() == self.sample_times.len() {
-            count * (gap_count - 1)
-        } else {
-            count
-        })
+        let sampled_count = count_images(self.sample_times.clone())?;
+        // The samples miss the buckets between them, which are counted for the median gap. Neither an
+        // outlier nor two blocks that start at one time may decide that.
+        let pairs = self.sample_times.windows(2);
+        let mut gaps = Vec::from_iter(pairs.map(|pair| (pair[1].abs_diff(pair[0]), pair[0])));
+        gaps.retain(|&(length, _)| length > 0);
+        gaps.sort_unstable();
+        let Some(&(mut length, start)) = gaps.get(gaps.len() / 2) else {
+            return Some(sampled_count);
+        };
+        let mut gap_count = gaps.len() as u64;
+        loop {
+            let step = length.div_ceil(SUBDIVISION_COUNT);
+            let offsets = (0..=length).step_by(step as usize);
+            let times = Vec::from_iter(offsets.map(|offset| start.saturating_add_unsigned(offset)));
+            let (time_count, image_count) = (times.len() as u64, count_images(times)?);
+            gap_count = gap_count.saturating_mul(image_count.saturating_sub(1));
+            if step == 1 || image_count < time_count {
+                let has_skipped_buckets = gap_count > gaps.len() as u64;
+                return Some(if has_skipped_buckets { gap_count } else { sampled_count });
+            }
+            length = step;
+        }
     }
 
     /// Applies `expr`, a nondecreasing function of `time`.
@@ -428,5 +440,31 @@ impl<F: FnMut(Batch, &mut Sink<'_>) -> cutwise_types::Result<Flow>> Cursor for M
             self.output.reverse();
         }
         Ok(self.output.pop())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_expression::Function;
+    use cutwise_types::DataType;
+
+    use super::*;
+
+    #[test]
+    fn bucket_counts_ignore_repeated_samples_and_outliers() {
+        let time = Expr::column(ColumnId(0), DataType::BigInt);
+        let even_times = Vec::from_iter((0..128).map(|index| 1_000_000 * index));
+        let repeated_times = [&even_times[..40], &even_times[39..]].concat();
+        let outlying_times = [&[i64::MIN], &even_times[..], &[i64::MAX]].concat();
+        for sample_times in [even_times.clone(), repeated_times, outlying_times] {
+            let summary = OrderSummary { sample_times, ..OrderSummary::default() };
+            for width in [1, 100, 40_000, 3_000_000] {
+                let arguments = vec![time.clone(), Expr::bigint(width)];
+                let bucket = Expr::call(Function::Divide, arguments, DataType::BigInt);
+                let count = summary.count_buckets(&bucket, ColumnId(0)).unwrap();
+                let expected = 128_000_000 / width as u64;
+                assert!(count.abs_diff(expected) <= expected / 8, "{count} of width {width}");
+            }
+        }
     }
 }
