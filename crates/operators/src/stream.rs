@@ -17,6 +17,9 @@ use crate::{LocalContext, Relation};
 /// The rows of a chunk. A few columns of this length stay in the processor's L2 cache.
 pub(crate) const CHUNK_ROW_COUNT: usize = BLOCK_ROW_COUNT;
 
+/// An operator that needs no shorter chunks accepts this many rows, because cutting a batch copies it.
+pub(crate) const LONG_CHUNK_ROW_COUNT: usize = 4 * CHUNK_ROW_COUNT;
+
 /// `Break` means that the consumer needs no more rows.
 pub(crate) type Flow = ControlFlow<()>;
 /// Receives nonempty chunks.
@@ -109,8 +112,8 @@ pub(crate) fn emit_long_chunks(
     context: &LocalContext,
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
-    if batch.row_count <= 4 * CHUNK_ROW_COUNT {
-        sink(batch)
+    if batch.row_count <= LONG_CHUNK_ROW_COUNT {
+        emit_batch(batch, sink)
     } else {
         emit_chunks(&batch, context, sink)
     }

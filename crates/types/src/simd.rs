@@ -201,11 +201,21 @@ pub fn map_indexed<U>(indexes: &[u32], access: impl FnMut(usize, usize) -> U) ->
 
 /// Stores each of `values` at its entry of `indexes` in `table`, and returns what it replaces.
 pub fn swap_indexes<T: Copy>(table: &mut [T], indexes: &[u32], values: &[T]) -> Vec<T> {
+    /// An entry of a larger table is requested `PREFETCH_DISTANCE` rows before its use.
+    const MAX_CACHED_TABLE_BYTES: usize = 512 << 10;
+    const PREFETCH_DISTANCE: usize = 48;
     assert_eq!(indexes.len(), values.len(), "each index needs one value");
     check_indexes(indexes, table.len());
     // SAFETY: the assertions cover every row and index.
-    map_indexed(indexes, |row, index| unsafe {
+    let swap_value = |table: &mut [T], row: usize, index: usize| unsafe {
         std::mem::replace(table.get_unchecked_mut(index), *values.get_unchecked(row))
+    };
+    if size_of_val(table) <= MAX_CACHED_TABLE_BYTES {
+        return map_indexed(indexes, |row, index| swap_value(table, row, index));
+    }
+    map_indexed(indexes, |row, index| {
+        prefetch_value(table, *indexes.get(row + PREFETCH_DISTANCE).unwrap_or(&0) as usize);
+        swap_value(table, row, index)
     })
 }
 
@@ -258,11 +268,10 @@ pub fn gather_clamped<T: Copy, U: Copy>(
     values: &[T],
     get_index: impl Fn(T) -> usize,
 ) -> Vec<U> {
-    let last_index = table.len().checked_sub(1).expect("table is nonempty");
+    let last_index = table.len().checked_sub(1).expect("table is nonempty").min(u32::MAX as usize);
+    let indexes = map_slice(values, move |value| get_index(value).min(last_index) as u32);
     // SAFETY: the index is at most `last_index`. A bounds check would halve the speed.
-    map_slice(values, move |value| unsafe {
-        *table.get_unchecked(get_index(value).min(last_index))
-    })
+    map_indexed(&indexes, |_, index| unsafe { *table.get_unchecked(index) })
 }
 
 /// Returns the entry of `values` at each of `indexes`, all of which are in bounds.

@@ -30,6 +30,16 @@ pub fn compare_inputs(comparison: Function, left: &Datum, right: &Datum) -> Opti
         let is_less = |left: f64, right: f64| (left < right) | (right.is_nan() & !left.is_nan());
         return Some(compare_primitives(comparison, &left, &right, is_equal, is_less));
     }
+    if let Some((left, right)) = left.as_booleans().zip(right.as_booleans()) {
+        let is_less = |left: bool, right: bool| !left & right;
+        return Some(compare_primitives(
+            comparison,
+            &left,
+            &right,
+            |left, right| left == right,
+            is_less,
+        ));
+    }
     match (left, right) {
         (Datum::Column(left), Datum::Column(right))
             if !matches!(left.data, ColumnData::Text { .. }) =>

@@ -84,6 +84,16 @@ impl Datum {
         }
     }
 
+    pub(super) fn as_booleans(&self) -> Option<Primitives<'_, bool>> {
+        match self {
+            Self::Scalar(value) => value.as_boolean().map(Primitives::Scalar),
+            Self::Column(column) => match &column.data {
+                ColumnData::Boolean(values) => Some(Primitives::Vector(values.into())),
+                _ => None,
+            },
+        }
+    }
+
     pub(super) fn as_floats(&self) -> Option<Primitives<'_, f64>> {
         match self {
             Self::Scalar(value) => value.as_float().map(Primitives::Scalar),

@@ -17,7 +17,7 @@ use crate::keys::{ABSENT, HashFilter, KeyTable};
 use crate::relation::take_indexes;
 use crate::scan::find_monotone_source;
 use crate::spill::{KeyHasher, RowWriter, select_partitions};
-use crate::stream::{CHUNK_ROW_COUNT, Flow, Sink, try_continue};
+use crate::stream::{CHUNK_ROW_COUNT, Flow, LONG_CHUNK_ROW_COUNT, Sink, try_continue};
 use crate::{LocalContext, Reservation};
 
 /// A table of composite keys that hardly repeat is full at this fraction of its limit. Filling it
@@ -130,7 +130,9 @@ impl<'a> Aggregator<'a> {
 
     /// `rows` is a result of [`Self::evaluate_rows`].
     pub(super) fn add_rows(&mut self, rows: &Batch) -> Result<()> {
-        let length = CHUNK_ROW_COUNT.min(self.context.resources.limits.batch_row_count);
+        let is_long = rows.row_count <= LONG_CHUNK_ROW_COUNT;
+        let length = if is_long { LONG_CHUNK_ROW_COUNT } else { CHUNK_ROW_COUNT };
+        let length = length.min(self.context.resources.limits.batch_row_count);
         for start in (0..rows.row_count).step_by(length) {
             let rows = rows.slice(start..rows.row_count.min(start + length));
             let [keys, inputs] = self.split_rows(&rows);

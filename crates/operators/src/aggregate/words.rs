@@ -135,12 +135,21 @@ impl WordTable {
         self.words[word].carries.is_empty().then(|| rows.map(|row| row[word]).collect())
     }
 
-    /// Makes `word` safe for additions whose magnitudes sum to `growth`.
-    fn reserve_growth(&mut self, index: usize, growth: u64) {
-        let word = &mut self.words[index];
-        if word.bound + growth > i64::MAX as u64 {
-            word.bound = 0;
-            for (group, value) in self.values[index..].iter_mut().step_by(self.stride).enumerate() {
+    /// Makes each word safe for additions whose magnitudes sum to its entry of `growths`.
+    fn reserve_growths(&mut self, growths: &[u64]) {
+        let may_overflow = |(word, growth): (&Word, &u64)| word.bound + growth > i64::MAX as u64;
+        if self.words.iter().zip(growths).any(may_overflow) {
+            self.move_carries();
+        }
+        self.words.iter_mut().zip(growths).for_each(|(word, growth)| word.bound += growth);
+    }
+
+    /// One pass serves all words, because a large table is not in the cache.
+    fn move_carries(&mut self) {
+        self.words.iter_mut().for_each(|word| word.bound = 0);
+        let rows = self.values[..self.group_count * self.stride].chunks_exact_mut(self.stride);
+        for (group, row) in rows.enumerate() {
+            for (value, word) in row.iter_mut().zip(&mut self.words) {
                 if value.unsigned_abs() > CARRY_THRESHOLD {
                     word.carries.resize(self.group_count, 0);
                     word.carries[group] += i128::from(std::mem::take(value));
@@ -148,7 +157,6 @@ impl WordTable {
                 word.bound = word.bound.max(value.unsigned_abs());
             }
         }
-        word.bound += growth;
     }
 }
 
@@ -226,10 +234,12 @@ impl<'a> Adder<'a> {
         let (blocks, _) = addends.as_chunks_mut::<BLOCK_LENGTH>();
         for start in (0..self.groups.len()).step_by(CHUNK_ROW_COUNT) {
             let groups = &self.groups[start..self.groups.len().min(start + CHUNK_ROW_COUNT)];
+            let mut growths = vec![0; self.table.words.len()];
             for term in &self.terms {
                 let growth = term.max_addend * groups.len() as u64;
-                term.words.iter().for_each(|&word| self.table.reserve_growth(word, growth));
+                term.words.iter().for_each(|&word| growths[word] += growth);
             }
+            self.table.reserve_growths(&growths);
             let mut writer = ChunkWriter::new(groups, &words, self.table);
             for offset in (0..groups.len()).step_by(BLOCK_LENGTH) {
                 let rows = offset..groups.len().min(offset + BLOCK_LENGTH);

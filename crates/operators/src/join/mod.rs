@@ -175,7 +175,7 @@ impl<'a> HashJoin<'a> {
         if build_side == Side::Right && tests_membership(join, &build_keys) {
             let prober = Prober::new(join, build_side, &build_rows, columns, context);
             let mut members = ValueSet::new(build_keys.columns[0].clone());
-            return probe_input.stream(context, &probe_filters, &mut |chunk| {
+            return probe_input.stream_long_chunks(context, &probe_filters, &mut |chunk| {
                 let is_matched =
                     members.test_values(&self.evaluate_keys(probe_side, &chunk)?.columns[0], true);
                 prober.emit_unpaired_rows(probe_side, &chunk, &is_matched, sink)
@@ -203,7 +203,7 @@ impl<'a> HashJoin<'a> {
             }
             .probe_rows(max_time, sink);
         }
-        try_continue!(probe_input.stream(context, &probe_filters, &mut |chunk| {
+        try_continue!(probe_input.stream_long_chunks(context, &probe_filters, &mut |chunk| {
             let key_ids = table.find_key_ids(&self.evaluate_keys(probe_side, &chunk)?, &join.keys);
             prober.probe_chunk(&table, ranges.as_mut(), &chunk, &key_ids, sink)
         }));

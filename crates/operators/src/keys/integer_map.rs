@@ -4,10 +4,10 @@
 //! again whenever the table must grow. A hashed slot has some bits of its key's hash beside the id,
 //! so a lookup reads a stored key only to confirm a match.
 
-use std::hint::{black_box, select_unpredictable};
+use std::hint::black_box;
 
 use cutwise_types::find_set_indexes;
-use cutwise_types::simd::{find_min_max, gather_clamped, map_pairs, map_slice};
+use cutwise_types::simd::{find_min_max, gather_clamped, map_pairs, map_slice, take_indexes};
 
 use super::ABSENT;
 use crate::relation::find_long_runs;
@@ -161,24 +161,19 @@ impl IntegerMap {
         ids
     }
 
-    /// One scalar pass reads each key's first slot, which in a sparse table mostly decides. That is
-    /// faster than vector gathers while the table is in the cache.
+    /// Reads each key's first slot, which in a sparse table mostly decides. Scalar loads are faster than
+    /// vector gathers while the table is in the cache.
     fn find_cached_ids(&self, keys: &[i64], hasher: SlotHasher) -> Vec<u32> {
-        const COLLISION: u32 = ABSENT - 1;
         let (slots, stored_keys) = (self.slots.as_slice(), self.keys.as_slice());
-        let (id_mask, last_id) = (slots.len() as u32 - 1, stored_keys.len() as u32 - 1);
-        let mut ids = map_slice(keys, move |key| hasher.get_first_slot(hash_key(key)) as u32);
-        for (id, &key) in ids.iter_mut().zip(keys) {
-            let entry = slots[*id as usize];
-            let found_id = (entry & id_mask).min(last_id);
-            let is_equal = stored_keys[found_id as usize] == key;
-            *id = select_unpredictable(
-                entry == ABSENT,
-                ABSENT,
-                select_unpredictable(is_equal, found_id, COLLISION),
-            );
-        }
-        for row in find_set_indexes(&map_slice(&ids, |id| id == COLLISION)) {
+        let first_slots = map_slice(keys, move |key| hasher.get_first_slot(hash_key(key)) as u32);
+        let mut ids =
+            map_slice(&take_indexes(slots, &first_slots), move |entry| hasher.get_id(entry));
+        let last_id = stored_keys.len() as u32 - 1;
+        let found_keys = take_indexes(stored_keys, &map_slice(&ids, move |id| id.min(last_id)));
+        let differs = map_pairs(&found_keys, keys, |found_key, key| found_key != key);
+        for row in
+            find_set_indexes(&map_pairs(&differs, &ids, |differs, id| differs & (id != ABSENT)))
+        {
             ids[row as usize] = hasher.probe_slots(slots, stored_keys, keys[row as usize]).1;
         }
         ids

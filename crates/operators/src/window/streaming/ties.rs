@@ -1,7 +1,10 @@
 //! Orders the rows of a partition that have equal times, as a sort of the whole partition would.
 
+use std::sync::Arc;
+
 use cutwise_algebra::{Window, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, evaluate};
+use cutwise_types::simd::{map_slice, take_indexes};
 use cutwise_types::{Batch, ColumnData, Result, find_set_indexes};
 
 use crate::ordered::RepeatFinder;
@@ -53,20 +56,25 @@ impl<'a> TieBreaker<'a> {
             return Ok(None);
         }
         // In the order of the sort below, so that a row moves only among those that it ties with.
-        let inversion = if self.window.order_by[0].is_descending { u32::MAX } else { 0 };
-        positions.sort_by_key(|&row| {
-            (times.map(|times| times[row as usize]), keys[row as usize] ^ inversion)
-        });
+        let create_column = |values| Arc::new(ColumnData::Integer(values).into());
+        let list_keys =
+            |rows: &[u32]| create_column(map_slice(&take_indexes(keys, rows), i64::from));
+        let is_descending = self.window.order_by[0].is_descending;
+        let tied_times = times.map(|times| create_column(take_indexes(times, &positions)));
+        let mut position_keys = Vec::from_iter(tied_times.map(SortColumn::ascending));
+        position_keys.extend([
+            SortColumn { is_descending, ..SortColumn::ascending(list_keys(&positions)) },
+            SortColumn::ascending(create_column(map_slice(&positions, i64::from))),
+        ]);
+        positions = take_indexes(&positions, &sort_rows(&position_keys, &[], positions.len()));
         let tied_rows = rows.take(&positions);
         let sort_keys = self.window.order_by.iter().chain(&self.window.tie_breakers);
         let mut sort_columns = sort_keys
             .map(|key| Ok(SortColumn::new(evaluate(&key.expr, &self.columns, &tied_rows)?, key)))
             .collect::<Result<Vec<_>>>()?;
-        let tied_keys =
-            ColumnData::Integer(positions.iter().map(|&row| keys[row as usize].into()).collect());
-        sort_columns.insert(1, SortColumn::ascending(std::sync::Arc::new(tied_keys.into())));
+        sort_columns.insert(1, SortColumn::ascending(list_keys(&positions)));
         let mut order = sort_rows(&sort_columns, &tied_rows.columns, positions.len());
-        if self.window.order_by[0].is_descending {
+        if is_descending {
             order.reverse();
         }
         if !order.is_sorted() {
