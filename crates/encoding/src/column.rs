@@ -41,7 +41,7 @@ pub(crate) fn write_column(writer: &mut BitWriter, column: &Column) {
             writer.write_gamma(GENERIC_TAG);
             write_values(writer, values);
         }
-        ColumnData::Interval { .. } | ColumnData::Array { .. } => {
+        ColumnData::Interval { .. } | ColumnData::Array { .. } | ColumnData::FloatTerms(_) => {
             writer.write_gamma(GENERIC_TAG);
             write_values(writer, &column.to_values());
         }

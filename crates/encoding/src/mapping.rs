@@ -47,7 +47,8 @@ impl IntegerMapping {
             ColumnData::Text { .. }
             | ColumnData::Generic(_)
             | ColumnData::Interval { .. }
-            | ColumnData::Array { .. } => {
+            | ColumnData::Array { .. }
+            | ColumnData::FloatTerms(_) => {
                 return None;
             }
         })

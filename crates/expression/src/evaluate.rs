@@ -9,6 +9,7 @@ use std::sync::Arc;
 use cutwise_types::simd::{count_set_flags, has_set_flag, map_pairs, take_indexes, test_any};
 use cutwise_types::{Batch, Column, ColumnData, Error, Numeric, Result, Value, find_set_indexes};
 
+use crate::enclosure::{decide_comparison, has_enclosable_operands};
 use crate::memoize::{MIN_ROW_COUNT, RUN_COST, estimate_cost, evaluate_distinct};
 use crate::resources::{MemoryScope, record_work, reserve_bytes};
 use crate::scalar::Call;
@@ -202,16 +203,47 @@ impl Rows<'_> {
             Function::Or => self.evaluate_connective(call.arguments, true),
             Function::Case => self.evaluate_case(call.arguments),
             Function::Coalesce => self.evaluate_coalesce(call.arguments),
-            _ => {
-                let inputs = call.arguments.iter().map(|argument| self.evaluate_argument(argument));
-                let inputs = inputs.collect::<Result<Vec<_>>>()?;
-                match self.apply_to_distinct_arguments(expr, call, &inputs)? {
-                    Some(column) => Ok(column.into()),
-                    None => return evaluate_call(call, inputs, self.row_count),
-                }
+            function
+                if function.is_comparison()
+                    && self.row_count >= MIN_ROW_COUNT
+                    && has_enclosable_operands(call.arguments)
+                    && let Some(result) = self.compare_approximately(expr, call)? =>
+            {
+                Ok(result)
             }
+            _ => return self.apply_to_arguments(expr, call),
         };
         result.map(Intermediate::Datum)
+    }
+
+    fn apply_to_arguments(&self, expr: &Expr, call: &Call<'_>) -> Result<Intermediate> {
+        let inputs = call.arguments.iter().map(|argument| self.evaluate_argument(argument));
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
+        match self.apply_to_distinct_arguments(expr, call, &inputs)? {
+            Some(column) => Ok(Intermediate::Datum(column.into())),
+            None => evaluate_call(call, inputs, self.row_count),
+        }
+    }
+
+    /// Computes the exact operands only for the rows in which they are close.
+    fn compare_approximately(&self, expr: &Expr, call: &Call<'_>) -> Result<Option<Datum>> {
+        let evaluate = |operand: &Expr| self.evaluate(operand).ok();
+        let Some((mut results, undecided_rows)) =
+            decide_comparison(call.function, call.arguments, self.row_count, &evaluate)
+        else {
+            return Ok(None);
+        };
+        let mut nulls = vec![false; self.row_count];
+        if !undecided_rows.is_empty() {
+            let exact =
+                self.restrict_to(&undecided_rows).apply_to_arguments(expr, call)?.into_datum();
+            for (index, &row) in undecided_rows.iter().enumerate() {
+                let result = exact.get_value(index);
+                results[row as usize] = result == Value::Boolean(true);
+                nulls[row as usize] = result.is_null();
+            }
+        }
+        Ok(Some(Column::new(ColumnData::Boolean(results), Some(nulls)).into()))
     }
 
     /// A computed argument, such as a truncated timestamp, may have fewer values than its columns.

@@ -3,6 +3,7 @@
 mod analysis;
 mod coerce;
 mod display;
+mod enclosure;
 mod evaluate;
 mod expr;
 mod fold;

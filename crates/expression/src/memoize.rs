@@ -92,7 +92,8 @@ pub fn evaluate_distinct(
         ColumnData::Boolean(_)
         | ColumnData::Generic(_)
         | ColumnData::Interval { .. }
-        | ColumnData::Array { .. } => {
+        | ColumnData::Array { .. }
+        | ColumnData::FloatTerms(_) => {
             return Ok(None);
         }
         _ if cost < LOOKUP_COST => return Ok(None),

@@ -135,6 +135,9 @@ fn is_valid_column(column: &Column, row_count: usize) -> bool {
                 .iter()
                 .enumerate()
                 .all(|(row, value)| !value.is_null() || column.is_null(row)),
+            ColumnData::FloatTerms(terms) => {
+                !terms.is_empty() && terms.iter().all(|term| term.len() == row_count)
+            }
             _ => true,
         }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::simd::{count_set_flags, has_set_flag, map_pairs, map_slice, take_indexes};
-use crate::{ArrayDictionary, Interval, Numeric, Text, Value, find_set_indexes};
+use crate::{ArrayDictionary, ExactFloat, Interval, Numeric, Text, Value, find_set_indexes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Column {
@@ -46,6 +46,9 @@ pub enum ColumnData {
         dictionary: Arc<ArrayDictionary>,
         codes: Vec<u32>,
     },
+    /// Each [`Value::ExactFloat`] is the exact sum of its row's doubles in one or more vectors of equal
+    /// length. All are finite, and no sum is -0.
+    FloatTerms(Vec<Vec<f64>>),
 }
 
 /// The index that makes [`Column::take_or_null`] output NULL.
@@ -68,6 +71,9 @@ macro_rules! map_rows {
             ColumnData::Array { dictionary, codes: $rows } => dictionary.select_arrays($body),
             ColumnData::Interval { has_days, lengths: $rows } => {
                 ColumnData::Interval { has_days: *has_days, lengths: $body }
+            }
+            ColumnData::FloatTerms(terms) => {
+                ColumnData::FloatTerms(terms.iter().map(|$rows| $body).collect())
             }
         }
     };
@@ -121,6 +127,7 @@ impl Column {
             ColumnData::Text { codes, .. } | ColumnData::Array { codes, .. } => codes.len(),
             ColumnData::Generic(values) => values.len(),
             ColumnData::Interval { lengths, .. } => lengths.len(),
+            ColumnData::FloatTerms(terms) => terms.first().map_or(0, Vec::len),
         }
     }
 
@@ -159,6 +166,9 @@ impl Column {
             ColumnData::Interval { has_days, lengths } => {
                 Value::Interval(Interval::from_length(lengths[row], *has_days))
             }
+            ColumnData::FloatTerms(terms) => Value::ExactFloat(
+                terms.iter().fold(ExactFloat::ZERO, |sum, term| &sum + &term[row].into()),
+            ),
         }
     }
 
@@ -211,6 +221,7 @@ impl Column {
             ColumnData::Array { dictionary, codes } => {
                 size_of::<Value>() * codes.len() + dictionary.estimate_bytes()
             }
+            ColumnData::FloatTerms(terms) => 8 * terms.len() * self.len(),
             _ => 8 * self.len(),
         };
         data_bytes + self.nulls.as_ref().map_or(0, Vec::len)

@@ -119,7 +119,9 @@ fn concatenate_data(columns: &[&Column]) -> Option<ColumnData> {
                 ColumnData::Interval { has_days, lengths } if has_days == first_has_days => lengths
             ),
         },
-        ColumnData::Generic(_) | ColumnData::Array { .. } => return None,
+        ColumnData::Generic(_) | ColumnData::Array { .. } | ColumnData::FloatTerms(_) => {
+            return None;
+        }
     })
 }
 

@@ -82,7 +82,9 @@ pub fn hash_column(column: &Column) -> Vec<u64> {
             codes.iter().map(|&code| hash_text(&dictionary[code as usize])).collect()
         }
         ColumnData::Generic(values) => values.iter().map(hash_value).collect(),
-        ColumnData::Array { .. } => column.iter().map(|value| hash_value(&value)).collect(),
+        ColumnData::Array { .. } | ColumnData::FloatTerms(_) => {
+            column.iter().map(|value| hash_value(&value)).collect()
+        }
         ColumnData::Interval { lengths, .. } => {
             lengths.iter().map(|&length| hash_interval(length.into())).collect()
         }

@@ -30,6 +30,13 @@ impl Approximation {
         (high == 0.0 || MAGNITUDES.contains(&high.abs())).then(|| Self::from_sum(high, low, 0.0))
     }
 
+    /// As [`Self::new`], for the exact sum of `terms`.
+    pub fn from_terms(terms: impl Iterator<Item = f64>) -> Option<Self> {
+        let sum =
+            terms.fold(Self::default(), |sum, term| sum - Self { high: -term, ..Self::default() });
+        (sum.error == 0.0 || MAGNITUDES.contains(&sum.high.abs())).then_some(sum)
+    }
+
     pub fn from_count(count: i64) -> Option<Self> {
         (0..1 << f64::MANTISSA_DIGITS).contains(&count).then_some(Self {
             high: count as f64,
@@ -72,7 +79,8 @@ impl Approximation {
 }
 
 /// Returns the rounded sum and its error.
-fn add_exactly(left: f64, right: f64) -> (f64, f64) {
+#[inline(always)]
+pub fn add_exactly(left: f64, right: f64) -> (f64, f64) {
     let sum = left + right;
     let right_part = sum - left;
     (sum, (left - (sum - right_part)) + (right - right_part))

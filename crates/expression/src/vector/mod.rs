@@ -188,8 +188,10 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
                 _ => None,
             })?
         }
-        (Finalize(crate::Finalizer::Average), [Datum::Column(counts), sums]) => {
-            finalize::compute_averages(counts, sums, call.result_type)?
+        (Finalize(crate::Finalizer::Average), [Datum::Column(counts), Datum::Column(sums)])
+            if *call.result_type == DataType::Double =>
+        {
+            finalize::compute_averages(counts, sums)?
         }
         (Finalize(finalizer), _) if *call.result_type == DataType::Double => {
             return finalize::compute_statistics(call, finalizer, inputs);
@@ -198,7 +200,7 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
             if (call.get_argument_type(0), call.result_type)
                 == (&DataType::ExactFloat, &DataType::Double) =>
         {
-            finalize::divide_exact_floats(&column.data, |_| Some(1))?
+            finalize::divide_exact_floats(column, &vec![1; row_count])?
         }
         (Cast, [Datum::Column(column)]) => {
             let (source, target) = (call.get_argument_type(0), call.result_type);

@@ -1,6 +1,6 @@
 //! Quotients of decimals that are the arguments of further calls, without a value for each row.
 //!
-//! A comparison or a rounding is decided in doubles, and exactly only for the rows that are close.
+//! A rounding is decided in doubles, and exactly only for the rows that are close.
 
 use cutwise_types::simd::{map_pairs, map_slice};
 use cutwise_types::{
@@ -8,10 +8,11 @@ use cutwise_types::{
 };
 
 use super::datum::merge_nulls;
+use super::finalize::get_counts;
 use super::numeric::{Reader, collect_rows, combine_rows};
 use super::text::Intermediate;
 use crate::scalar::Call;
-use crate::{Function, MathFunction};
+use crate::{Finalizer, Function, MathFunction};
 
 /// Far above the relative error of an approximate value.
 const TOLERANCE: f64 = 1e-14;
@@ -34,8 +35,9 @@ pub fn run_quotient_kernel(
     inputs: &[Intermediate],
     row_count: usize,
 ) -> Option<Intermediate> {
-    let is_division =
-        call.function == Function::Divide && matches!(call.result_type, DataType::Numeric(_));
+    let is_average = call.function == Function::Finalize(Finalizer::Average);
+    let is_division = (is_average || call.function == Function::Divide)
+        && matches!(call.result_type, DataType::Numeric(_));
     if !is_division && !inputs.iter().any(|input| matches!(input, Intermediate::Quotients(_))) {
         return None;
     }
@@ -44,6 +46,12 @@ pub fn run_quotient_kernel(
         (Function::Math(MathFunction::Round), [Intermediate::Quotients(input), scale @ ..]) => {
             let scale = scale.first().map_or(Some(0), |scale| scale.as_scalar()?.as_integer())?;
             round_quotients(&input.values, u8::try_from(scale).ok()?.into())?
+        }
+        (_, [counts, sums]) if is_average => {
+            let counts = get_counts(counts.as_datum()?.as_column()?)?;
+            let (sums, counts) = (Reader::new(sums.as_datum()?)?, Reader::Decimals(counts, 0));
+            let values = divide_rows(sums, counts, nulls.as_deref(), row_count)?;
+            return Some(Intermediate::Quotients(QuotientColumn { values, nulls }));
         }
         (function, [left, right]) => {
             let [left, right] = [left, right].map(|input| match input {
@@ -56,13 +64,10 @@ pub fn run_quotient_kernel(
             {
                 return Some(Intermediate::Quotients(QuotientColumn { values, nulls }));
             }
-            match function {
-                Function::Add | Function::Subtract | Function::Multiply => {
-                    combine_rows(function, left, right, row_count)?
-                }
-                _ if function.is_comparison() => compare_rows(function, left, right, row_count)?,
-                _ => return None,
-            }
+            let is_arithmetic =
+                matches!(function, Function::Add | Function::Subtract | Function::Multiply);
+            (is_arithmetic || function.is_comparison()).then_some(())?;
+            combine_rows(function, left, right, row_count)?
         }
         _ => return None,
     };
@@ -83,38 +88,6 @@ fn divide_rows(
                 .into();
     }
     divide_decimals((&dividends, dividend_scale), (&divisors, divisor_scale))
-}
-
-fn approximate_rows(input: Reader<'_>, row_count: usize) -> Option<Vec<f64>> {
-    if let Reader::Quotients(quotients) = input {
-        return Some(quotients.approximate_values());
-    }
-    let (mantissas, scale) = input.list_mantissas(row_count)?;
-    let power = 10u64.checked_pow(scale.into())? as f64;
-    Some(map_slice(&mantissas, move |mantissa| mantissa as f64 / power))
-}
-
-fn compare_rows(
-    function: Function,
-    left: Reader<'_>,
-    right: Reader<'_>,
-    row_count: usize,
-) -> Option<ColumnData> {
-    let (left_values, right_values) =
-        (approximate_rows(left, row_count)?, approximate_rows(right, row_count)?);
-    let [accepts_less, accepts_greater] = [std::cmp::Ordering::Less, std::cmp::Ordering::Greater]
-        .map(|ordering| function.accepts_ordering(ordering));
-    let mut results = map_pairs(&left_values, &right_values, move |left, right| {
-        if left < right { accepts_less } else { accepts_greater }
-    });
-    let is_close = map_pairs(&left_values, &right_values, |left, right| {
-        (left - right).abs() <= TOLERANCE * left.abs()
-    });
-    for row in find_set_indexes(&is_close).into_iter().map(|row| row as usize) {
-        results[row] =
-            function.accepts_ordering(left.read_row(row)?.compare(right.read_row(row)?)?);
-    }
-    Some(ColumnData::Boolean(results))
 }
 
 /// Rounds half away from zero.

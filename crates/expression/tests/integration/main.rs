@@ -2,6 +2,7 @@
 
 mod cases;
 mod conditionals;
+mod enclosures;
 mod finalizers;
 mod kernels;
 mod postgresql;

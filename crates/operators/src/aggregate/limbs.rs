@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_types::simd::{fold_slice, run_vectorized};
+use cutwise_types::simd::{fold_slice, run_vectorized, test_any};
 use cutwise_types::{Column, ColumnData, ExactFloat, LIMB_BIT_COUNT, is_negative_zero};
 use dashu_base::{BitTest, Sign};
 use dashu_int::Word;
@@ -179,6 +179,70 @@ impl Window {
         let [first, last] =
             [range.bottom, range.top - 1].map(|bit| (bit - self.first_exponent) / LIMB_BIT_COUNT);
         (first..=last).rev().map(|index| self.first_exponent + index * LIMB_BIT_COUNT).collect()
+    }
+}
+
+/// Splits whole chunks into limbs of one width, which are aligned with the first values that are not zero.
+pub(crate) struct LimbSplitter {
+    bit_count: i32,
+    /// The exponent above one of the limbs.
+    origin: Option<i32>,
+    /// Of all values so far.
+    range: BitRange,
+}
+
+impl LimbSplitter {
+    pub fn new(bit_count: i32) -> Self {
+        Self { bit_count, origin: None, range: BitRange::ZERO }
+    }
+
+    /// Bounds the magnitude of all limbs so far.
+    pub fn get_max_limb(&self) -> u64 {
+        self.origin.map_or(0, |_| 2 << self.bit_count)
+    }
+
+    /// Returns the limbs of one factor, or of the exact product of two, with their exponents. Those
+    /// include the exponents of earlier calls. Returns `None` for special values or too many limbs.
+    pub fn split_factors(
+        &mut self,
+        mut factors: Vec<Arc<Column>>,
+        is_skipped: Option<&[bool]>,
+        row_count: usize,
+    ) -> Option<Vec<(i32, Vec<i64>)>> {
+        const MIN_NORMAL_EXPONENT: i32 = f64::MIN_EXP - 1;
+        if is_skipped.is_some_and(|mask| !test_any(mask, |is_skipped| !is_skipped)) {
+            factors = vec![Arc::new(ColumnData::Float(vec![0.0; row_count]).into())];
+        }
+        factors.iter().all(|factor| matches!(factor.data, ColumnData::Float(_))).then_some(())?;
+        let (mut prepared, is_zero_signed) = (Factors::default(), factors.len() == 1);
+        let ranges = factors.iter_mut();
+        let ranges =
+            ranges.map(|factor| prepared.prepare_factor(factor, is_skipped, is_zero_signed));
+        self.range = self.range.unite(ranges.reduce(BitRange::multiply)?);
+        if self.range.is_zero() {
+            return Some(Vec::new());
+        }
+        let BitRange { top, bottom } = self.range;
+        let origin = *self.origin.get_or_insert(top + 2);
+        let [first, last] = [bottom, top - 1].map(|bit| (bit - origin).div_euclid(self.bit_count));
+        let get_exponent = |index: i32| origin + index * self.bit_count;
+        let is_supported = last - first < WINDOW_LIMB_COUNT
+            && (MIN_NORMAL_EXPONENT..=MAX_WINDOW_EXPONENT).contains(&get_exponent(first));
+        let exponents =
+            is_supported.then(|| Vec::from_iter((first..=last).rev().map(get_exponent)))?;
+        let factors = (get_floats(&factors[0]), factors.get(1).map(|factor| get_floats(factor)));
+        let mut blocks = vec![[0; BLOCK_LENGTH]; exponents.len()];
+        let mut limbs = Vec::from_iter(
+            exponents.iter().map(|&exponent| (exponent, Vec::with_capacity(row_count))),
+        );
+        for start in (0..row_count).step_by(BLOCK_LENGTH) {
+            let rows = start..row_count.min(start + BLOCK_LENGTH);
+            split_floats(factors, rows.clone(), &exponents, &mut blocks);
+            for ((_, limb), block) in limbs.iter_mut().zip(&blocks) {
+                limb.extend_from_slice(&block[..rows.len()]);
+            }
+        }
+        Some(limbs)
     }
 }
 

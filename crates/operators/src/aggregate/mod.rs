@@ -29,7 +29,7 @@ use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Ranking};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{Batch, DataType, Result};
 pub(crate) use exact_sum::ExactSum;
-pub(crate) use limbs::extract_limb;
+pub(crate) use limbs::{LimbSplitter, extract_limb};
 pub(crate) use list::ListFold;
 pub(crate) use ordered::{GroupFold, is_percentile, list_inputs};
 pub(crate) use row_mask::{is_cheap_and_total, mask_failing_rows};
@@ -153,7 +153,8 @@ pub(crate) fn stream_aggregate(
     {
         return Ok(flow);
     }
-    let produce_rows = |sink: &mut Sink<'_>| input.stream(context, &input_filters, sink);
+    let produce_rows =
+        |sink: &mut Sink<'_>| input.stream_long_chunks(context, &input_filters, sink);
     aggregate_rows(&aggregation, is_optional, &input.get_column_ids(), produce_rows, context, sink)
 }
 

@@ -215,7 +215,7 @@ fn may_differ_in_representation(values: &ValueMap, column: &Column) -> bool {
         ColumnData::Boolean(_) | ColumnData::Integer(_) | ColumnData::Text { .. } => false,
         ColumnData::Float(floats) => test_any(floats, is_negative_zero),
         ColumnData::Decimal { scale, .. } => !values.accepts_scale(*scale),
-        ColumnData::Interval { .. } | ColumnData::Array { .. } => true,
+        ColumnData::Interval { .. } | ColumnData::Array { .. } | ColumnData::FloatTerms(_) => true,
         ColumnData::Generic(values) => values.iter().any(|value| match value {
             Value::Float(float) => is_negative_zero(*float),
             _ => matches!(value, Value::Numeric(_) | Value::Interval(_) | Value::Array(_)),

@@ -225,6 +225,9 @@ fn convert_to_keys(data: &ColumnData) -> Option<(FixedWidthKind, Cow<'_, [i64]>)
         &ColumnData::Interval { has_days, ref lengths } => {
             (FixedWidthKind::Interval { has_days }, lengths.into())
         }
-        ColumnData::Text { .. } | ColumnData::Generic(_) | ColumnData::Array { .. } => return None,
+        ColumnData::Text { .. }
+        | ColumnData::Generic(_)
+        | ColumnData::Array { .. }
+        | ColumnData::FloatTerms(_) => return None,
     })
 }

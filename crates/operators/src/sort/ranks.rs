@@ -18,7 +18,9 @@ pub(crate) fn rank_values(column: &Column) -> Cow<'_, [i64]> {
         | ColumnData::Interval { lengths: values, .. } => values.into(),
         ColumnData::Float(values) => map_slice(values, rank_float).into(),
         ColumnData::Text { dictionary, codes } => rank_codes(dictionary, codes).into(),
-        ColumnData::Array { .. } => rank_items(column.iter(), Value::compare).into(),
+        ColumnData::Array { .. } | ColumnData::FloatTerms(_) => {
+            rank_items(column.iter(), Value::compare).into()
+        }
         ColumnData::Generic(values) => {
             let get_length = |value: &Value| match value {
                 Value::Interval(interval) => interval.get_total_microseconds().try_into().ok(),
@@ -99,9 +101,8 @@ pub(crate) fn mark_changes(column: &Column, is_change: &mut [bool]) {
             let pairs = codes.iter().zip(&codes[1..]).enumerate();
             pairs.map(|(row, (left, right))| left != right && differs(row)).collect()
         }
-        (ColumnData::Generic(_) | ColumnData::Array { .. }, _) | (_, Some(_)) => {
-            (0..later_flags.len()).map(differs).collect()
-        }
+        (ColumnData::Generic(_) | ColumnData::Array { .. } | ColumnData::FloatTerms(_), _)
+        | (_, Some(_)) => (0..later_flags.len()).map(differs).collect(),
         _ => {
             let ranks = rank_values(column);
             map_pairs(&ranks, &ranks[1..], |left, right| left != right)

@@ -84,9 +84,10 @@ impl ColumnEncoder {
             }
             ColumnData::Text { .. } => Format::Text,
             ColumnData::Generic(_) if column.count_nulls() == column.len() => self.format,
-            ColumnData::Generic(_) | ColumnData::Interval { .. } | ColumnData::Array { .. } => {
-                Format::Serialized
-            }
+            ColumnData::Generic(_)
+            | ColumnData::Interval { .. }
+            | ColumnData::Array { .. }
+            | ColumnData::FloatTerms(_) => Format::Serialized,
         };
         match (self.format, format) {
             (Format::Null, _) | (Format::TextCode, Format::Text) => format,
@@ -104,9 +105,10 @@ impl ColumnEncoder {
         let integers = &mut self.integers;
         match (self.format, &column.data) {
             (Format::Text | Format::Serialized, _)
-            | (_, ColumnData::Interval { .. } | ColumnData::Array { .. }) => {
-                self.serialize_values(column)
-            }
+            | (
+                _,
+                ColumnData::Interval { .. } | ColumnData::Array { .. } | ColumnData::FloatTerms(_),
+            ) => self.serialize_values(column),
             (_, ColumnData::Boolean(values)) => extend_mapped(integers, values, i64::from),
             (_, ColumnData::Integer(values) | ColumnData::Decimal { mantissas: values, .. }) => {
                 integers.extend_from_slice(values);

@@ -124,7 +124,7 @@ fn sum_floats(floats: &[f64], frames: &RowRanges, nulls: &[bool]) -> Option<Colu
 }
 
 /// Each of `multiples` counts units of two to the power of `unit`.
-pub(super) fn build_exact_floats(multiples: Vec<i128>, unit: i32, nulls: Vec<bool>) -> Column {
+fn build_exact_floats(multiples: Vec<i128>, unit: i32, nulls: Vec<bool>) -> Column {
     let values = multiples.into_iter().zip(&nulls).map(|(multiple, is_null)| match is_null {
         true => Value::Null,
         false => Value::ExactFloat(ExactFloat::from_small(multiple, unit)),

@@ -264,7 +264,9 @@ impl TopRows<'_> {
             ColumnData::Text { dictionary, codes } => map_slice(codes, |code| {
                 rank_prefix(dictionary[code as usize].as_bytes()) ^ inversion
             }),
-            ColumnData::Generic(_) | ColumnData::Array { .. } => return None,
+            ColumnData::Generic(_) | ColumnData::Array { .. } | ColumnData::FloatTerms(_) => {
+                return None;
+            }
         };
         let Some(nulls) = &values.nulls else { return Some(ranks) };
         let null_rank = if key.nulls_first { i64::MIN } else { i64::MAX };

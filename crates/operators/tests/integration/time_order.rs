@@ -249,6 +249,11 @@ impl Generator {
             self.choose_item(&[Count, Sum, Sum, Sum, Min, Max]),
             argument.get_type().clone(),
         ) {
+            (Sum, DataType::Double) if self.rng.random() => {
+                let factors = vec![argument.clone(), argument];
+                let square = Expr::call(Function::Multiply, factors, DataType::ExactFloat);
+                AggregateCall::new(Sum, vec![square], DataType::ExactFloat)
+            }
             (Sum, DataType::Double) => {
                 AggregateCall::new(Sum, vec![argument], DataType::ExactFloat)
             }
@@ -272,7 +277,7 @@ impl Generator {
 
     fn generate_frame(&mut self, key: &SortKey, has_one_key: bool) -> WindowFrame {
         let (first, length) =
-            (self.rng.random_range(-9..3), self.choose_item(&[0, 1, 2, 3, 6, 7, 8]));
+            (self.rng.random_range(-9..3), self.choose_item(&[0, 1, 2, 3, 6, 7, 8, 20, 2100]));
         let (unit, mut bounds) = match self.rng.random_range(0..6) {
             0 => (FrameUnit::Range, [FrameBound::Unbounded, FrameBound::CurrentRow]),
             1 => (FrameUnit::Rows, [FrameBound::Unbounded, FrameBound::Offset(first)]),
@@ -286,8 +291,8 @@ impl Generator {
             _ => {
                 return WindowFrame {
                     unit: FrameUnit::Rows,
-                    start: FrameBound::Offset(first),
-                    end: FrameBound::Offset(first + length),
+                    start: FrameBound::Offset(first - (length - 8).max(0)),
+                    end: FrameBound::Offset(first + length.min(8)),
                 };
             }
         };
@@ -347,6 +352,18 @@ impl Generator {
                     }
                 }
             };
+            // An average also counts the values of its sum.
+            if let Aggregate(sum) = &call.function
+                && sum.function == AggregateFunction::Sum
+                && self.rng.random()
+            {
+                let (function, data_type) = (AggregateFunction::Count, DataType::BigInt);
+                let count =
+                    AggregateCall { function, data_type: data_type.clone(), ..*sum.clone() };
+                let count =
+                    WindowCall { function: Aggregate(Box::new(count)), data_type, ..call.clone() };
+                calls.push((self.allocator.allocate_id(), count));
+            }
             calls.push((self.allocator.allocate_id(), call));
         }
         let partition_by = self.generate_keys(&columns);

@@ -99,7 +99,7 @@ pub fn write_cell(
             write_value(output, &Value::Boolean(values[row]), data_type, zone)
         }
         ColumnData::Generic(values) => write_value(output, &values[row], data_type, zone),
-        ColumnData::Interval { .. } | ColumnData::Array { .. } => {
+        ColumnData::Interval { .. } | ColumnData::Array { .. } | ColumnData::FloatTerms(_) => {
             write_value(output, &column.get_value(row), data_type, zone)
         }
     }

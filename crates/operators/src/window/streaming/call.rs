@@ -66,6 +66,11 @@ enum Kernel<'a> {
         frames: Box<FrameAggregate<'a>>,
         includes_peers: bool,
     },
+    /// A count that is a by-product of the sum in the call with this index.
+    SharedCount {
+        index: usize,
+        includes_peers: bool,
+    },
 }
 
 /// The results of a call, before defaults are filled in.
@@ -120,9 +125,9 @@ impl<'a> StreamingCall<'a> {
                 let offset = count_rows(end)?;
                 let start = match (start, frame.unit) {
                     (FrameBound::Unbounded, _) => FrameStart::Unbounded,
-                    (_, FrameUnit::Rows) => FrameStart::EarlierRows(
-                        Some(offset - count_rows(start)?).filter(|&count| count >= 0)?,
-                    ),
+                    (_, FrameUnit::Rows) => {
+                        FrameStart::EarlierRows(usize::try_from(offset - count_rows(start)?).ok()?)
+                    }
                     (FrameBound::KeyValue(time), _) if time.get_type() == key.expr.get_type() => {
                         FrameStart::Time(time)
                     }
@@ -159,11 +164,7 @@ impl<'a> StreamingCall<'a> {
     }
 
     pub fn reads_row_numbers(&self) -> bool {
-        match &self.kernel {
-            Kernel::RowNumber | Kernel::Rank => true,
-            Kernel::Aggregate { frames, .. } => frames.reads_row_numbers(),
-            Kernel::Value(_) | Kernel::DenseRank(_) => false,
-        }
+        matches!(self.kernel, Kernel::RowNumber | Kernel::Rank)
     }
 
     pub fn estimate_bytes(&self, key_count: usize) -> usize {
@@ -175,12 +176,13 @@ impl<'a> StreamingCall<'a> {
             }
     }
 
-    pub fn compute_results(&mut self, inputs: &WindowRows<'_>) -> Attempt<Results> {
+    /// `values` are the results of the kernel.
+    fn delay_results(&mut self, values: Arc<Column>, inputs: &WindowRows<'_>) -> Results {
         let shift_values = |delay: &mut Option<Delay>, values: Arc<Column>| match delay {
             Some(delay) => Arc::new(delay.shift_values(inputs.keys, inputs.key_count, &values)),
             None => values,
         };
-        let values = shift_values(&mut self.delay, self.kernel.compute_values(inputs)?);
+        let values = shift_values(&mut self.delay, values);
         let mut uses_default = None;
         if let Some((_, delay)) = &mut self.default {
             let flag = inputs.rows.map_or(Value::Null, |_| Value::Boolean(true));
@@ -188,7 +190,7 @@ impl<'a> StreamingCall<'a> {
                 &shift_values(delay, Column::repeat(&flag, inputs.keys.len()).into()).nulls,
             );
         }
-        Ok(Results { values, uses_default })
+        Results { values, uses_default }
     }
 
     /// `rows` are those that `results` belong to.
@@ -224,17 +226,55 @@ impl<'a> StreamingCall<'a> {
     }
 }
 
+/// Makes each count use the state of a sum that has the same values and frame, as in an average.
+pub(super) fn share_counts<'a>(calls: &mut [StreamingCall<'a>]) {
+    for count_index in 0..calls.len() {
+        let Kernel::Aggregate { frames: ref count, includes_peers } = calls[count_index].kernel
+        else {
+            continue;
+        };
+        let has_counts = |call: &StreamingCall<'a>| matches!(&call.kernel, Kernel::Aggregate { frames, .. } if frames.has_counts_of(count));
+        if let Some(index) = calls.iter().position(has_counts) {
+            calls[count_index].kernel = Kernel::SharedCount { index, includes_peers };
+        }
+    }
+}
+
+pub(super) fn compute_results(
+    calls: &mut [StreamingCall<'_>],
+    inputs: &WindowRows<'_>,
+) -> Attempt<Vec<Results>> {
+    let values = calls.iter_mut().map(|call| call.kernel.compute_values(inputs));
+    let mut values = values.collect::<Attempt<Vec<_>>>()?;
+    for (call, values) in calls.iter().zip(&mut values) {
+        if let Kernel::SharedCount { index, includes_peers } = call.kernel
+            && let Kernel::Aggregate { frames, .. } = &calls[index].kernel
+        {
+            let counts = ColumnData::Integer(frames.value_counts.clone()).into();
+            *values = select_last_peers(counts, inputs.peers.filter(|_| includes_peers));
+        }
+    }
+    Ok(calls
+        .iter_mut()
+        .zip(values)
+        .map(|(call, values)| call.delay_results(values, inputs))
+        .collect())
+}
+
+fn select_last_peers(values: Column, peers: Option<&Peers>) -> Arc<Column> {
+    Arc::new(peers.map(|peers| values.take(&peers.last_rows)).unwrap_or(values))
+}
+
 impl Kernel<'_> {
+    /// The values of a shared count are left to [`compute_results`].
     fn compute_values(&mut self, inputs: &WindowRows<'_>) -> Attempt<Arc<Column>> {
         let ranks = match (self, inputs.peers) {
             (Self::Value(expr), _) => return inputs.evaluate(expr),
             (Self::Aggregate { frames, includes_peers }, peers) => {
-                let values = frames.add_rows(inputs)?;
                 let peers = peers.filter(|_| *includes_peers);
-                return Ok(Arc::new(
-                    peers.map(|peers| values.take(&peers.last_rows)).unwrap_or(values),
-                ));
+                return Ok(select_last_peers(frames.add_rows(inputs)?, peers));
             }
+            (Self::SharedCount { .. }, _) => Vec::new(),
             (Self::RowNumber, _) | (Self::Rank, None) => inputs.row_numbers.to_vec(),
             (Self::Rank, Some(peers)) => take_indexes(inputs.row_numbers, &peers.first_rows),
             (Self::DenseRank(ranks), peers) => {

@@ -1,43 +1,33 @@
 //! Counts, sums and extrema over frames that end at the current row.
 //!
-//! A sum over a fixed number of rows is the difference of two running totals, of which a ring has the
-//! earlier. Otherwise each partition has a queue of the
-//! values that will leave its frame, each with a *coordinate*: its row number or its time. An extremum
-//! queues only the values that no later one surpasses.
+//! Values become 64-bit words. A double or an exact product takes a few *limbs*, each with its own sum.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
-use std::hint::select_unpredictable;
-use std::ops::{AddAssign, Shl, Shr, SubAssign};
+use std::collections::BTreeMap;
 
 use cutwise_algebra::{AggregateCall, AggregateFunction};
-use cutwise_expression::Expr;
-use cutwise_types::simd::{
-    find_min_max, fold_slice, map_indexed, map_pairs, map_slice, prefetch_value, run_vectorized,
-    swap_indexes, test_any,
-};
-use cutwise_types::{Column, ColumnData, DataType, Value, decompose_float, is_negative_zero};
+use cutwise_expression::{Expr, Function};
+use cutwise_types::simd::{find_min_max, map_pairs, map_slice, test_any};
+use cutwise_types::{Column, ColumnData, DataType, LIMB_BIT_COUNT, Value, is_negative_zero};
 
 use super::call::WindowRows;
-use super::delay::{Format, advance_position};
+use super::delay::Format;
+use super::minima::{EMPTY_WORD, FrameMinima};
+use super::sums::{Extent, FrameSums, RowQueue};
+use crate::aggregate::LimbSplitter;
 use crate::ordered::{Attempt, Interruption, get_times, is_ascending, require};
-use crate::window::sliding::build_exact_floats;
+use crate::relation::replace_nulls;
 
-/// The sum of doubles has this many bits above the greatest value of its first batch. Of those, 34
-/// are for the number of rows.
-const FLOAT_HEADROOM_BITS: i32 = 44;
-const MAX_MULTIPLE_BITS: i32 = 127 - 34;
-/// The low bits of a ring's totals count the values, so a longer frame leaves too few for their sum.
-const MAX_RING_LENGTH: i64 = 1 << 11;
-const REGISTER_LENGTH: usize = 8;
-/// A register is requested this many rows before its update.
-const PREFETCH_DISTANCE: usize = 24;
+/// Below this length, the low bits of a frame's first sum count its values.
+const MAX_PACKED_LENGTH: usize = 1 << 11;
+/// A sum of 2^30 limbs of this width fits a word.
+const NARROW_LIMB_BIT_COUNT: i32 = 31;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum FrameStart<'a> {
     Unbounded,
     /// The frame has this many rows before its last one.
-    EarlierRows(i64),
+    EarlierRows(usize),
     /// The least time in the frame.
     Time(&'a Expr),
 }
@@ -46,93 +36,22 @@ pub(super) struct FrameAggregate<'a> {
     call: &'a AggregateCall,
     start: FrameStart<'a>,
     format: Format,
-    integers: Frames<i64>,
-    /// For sums of doubles: multiples of two to the power of `unit`.
-    multiples: Frames<i128>,
-    unit: Option<i32>,
-    /// Bounds the magnitude of every sum of `integers`.
-    max_total: u64,
+    /// Counts the values, unless the first of `sums` does.
+    counts: FrameSums,
+    /// By the exponent of their unit.
+    sums: BTreeMap<i32, FrameSums>,
+    /// The key of the sum that also counts the values.
+    packed_exponent: Option<i32>,
+    splitter: LimbSplitter,
+    minima: FrameMinima,
+    queue: RowQueue,
+    /// The greatest magnitude of a word, and the rows so far.
+    max_word: u64,
+    row_count: u64,
     last_start: i64,
     is_delayed: bool,
-}
-
-/// The rows that enter the frames.
-struct Additions<'a> {
-    keys: &'a [u32],
-    key_count: usize,
-    /// The rows without a value.
-    nulls: Option<&'a [bool]>,
-    /// Each row's coordinate and the least one of its frame, if queues hold the frames.
-    bounds: Option<(&'a [i64], &'a [i64])>,
-    /// Replaces `bounds`, unless it is zero.
-    ring_length: usize,
-    /// Whether a ring's result is that of the partition's previous row.
-    is_delayed: bool,
-}
-
-impl Additions<'_> {
-    /// The bits for the number of values in a ring.
-    fn get_count_width(&self) -> u32 {
-        usize::BITS - self.ring_length.leading_zeros()
-    }
-}
-
-trait Addend:
-    Copy
-    + Default
-    + Ord
-    + AddAssign
-    + SubAssign
-    + From<bool>
-    + Shl<u32, Output = Self>
-    + Shr<u32, Output = Self>
-{
-    fn add_wrapping(self, other: Self) -> Self;
-    fn subtract_wrapping(self, other: Self) -> Self;
-    fn get_low_word(self) -> i64;
-}
-
-macro_rules! implement_addend {
-    ($($integer:ty)*) => {$(
-        impl Addend for $integer {
-            #[inline(always)]
-            fn add_wrapping(self, other: Self) -> Self {
-                self.wrapping_add(other)
-            }
-
-            #[inline(always)]
-            fn subtract_wrapping(self, other: Self) -> Self {
-                self.wrapping_sub(other)
-            }
-
-            #[inline(always)]
-            fn get_low_word(self) -> i64 {
-                self as i64
-            }
-        }
-    )*};
-}
-
-implement_addend!(i64 i128);
-
-/// A partition's latest running totals, the latest first. Shifting them is faster than advancing a ring.
-#[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-struct Register<T>([T; REGISTER_LENGTH]);
-
-#[derive(Default)]
-struct Frames<T> {
-    /// The sum and the number of each partition's values in the frame.
-    totals: Vec<(T, i64)>,
-    rings: Vec<T>,
-    /// Replaces `rings` and `ring_heads` for a short frame.
-    registers: Vec<Register<T>>,
-    /// Each partition's running total, which wraps, and the next entry of its ring.
-    ring_heads: Vec<(T, u32)>,
-    queues: Vec<VecDeque<(i64, T)>>,
-    /// The capacity of `queues`, before the last `unmeasured_row_count` rows.
-    queue_capacity: usize,
-    unmeasured_row_count: usize,
+    /// For a sum: the number of values in each frame of the latest batch.
+    pub value_counts: Vec<i64>,
 }
 
 impl<'a> FrameAggregate<'a> {
@@ -141,114 +60,151 @@ impl<'a> FrameAggregate<'a> {
             call,
             start,
             format: Format::Unknown,
-            integers: Frames::default(),
-            multiples: Frames::default(),
-            unit: None,
-            max_total: 0,
+            counts: FrameSums::default(),
+            sums: BTreeMap::new(),
+            packed_exponent: None,
+            splitter: LimbSplitter::new(match get_count_width(start) {
+                0 => NARROW_LIMB_BIT_COUNT,
+                width => LIMB_BIT_COUNT.min(61 - 2 * width as i32),
+            }),
+            minima: FrameMinima::default(),
+            queue: RowQueue::default(),
+            max_word: 0,
+            row_count: 0,
             last_start: i64::MIN,
             is_delayed: false,
+            value_counts: Vec::new(),
         })
     }
 
     pub fn estimate_bytes(&self, key_count: usize) -> usize {
-        match self.unit {
-            Some(_) => self.multiples.estimate_bytes(key_count, self.get_ring_length()),
-            None => self.integers.estimate_bytes(key_count, self.get_ring_length()),
+        let (ring_length, queued_count) = (get_ring_length(self.start), self.queue.count_rows());
+        match self.call.function.is_idempotent() {
+            true => self.minima.estimate_bytes(key_count, ring_length),
+            // The further sum stands for the counts, a new limb, and the queue.
+            false => {
+                (self.sums.len() + 1)
+                    * FrameSums::estimate_bytes(key_count, ring_length, queued_count)
+                    + 12 * queued_count
+            }
         }
     }
 
-    fn get_ring_length(&self) -> usize {
-        match self.start {
-            FrameStart::EarlierRows(count)
-                if count < MAX_RING_LENGTH && !self.call.function.is_idempotent() =>
-            {
-                count as usize + 1
-            }
-            _ => 0,
-        }
+    /// Whether the `value_counts` of this are the results of `count`.
+    pub fn has_counts_of(&self, count: &Self) -> bool {
+        let strip_cast = |argument: &'a Expr| match argument.as_call() {
+            Some((Function::Cast, [source])) if source.get_type().is_number() => source,
+            _ => argument,
+        };
+        let [arguments, counted_arguments] =
+            [self, count].map(|frames| frames.call.arguments.first().map(strip_cast));
+        (self.call.function, count.call.function)
+            == (AggregateFunction::Sum, AggregateFunction::Count)
+            && count.call.arguments.iter().all(|argument| !argument.can_fail())
+            && (arguments, &self.call.filter, self.start, self.is_delayed)
+                == (counted_arguments, &count.call.filter, count.start, count.is_delayed)
     }
 
     /// Makes each result that of the partition's previous row, if that costs nothing.
     pub fn try_delay_results(&mut self) -> bool {
-        self.is_delayed = self.get_ring_length() > 0;
+        self.is_delayed = get_ring_length(self.start) > 0 && !self.call.function.is_idempotent();
         self.is_delayed
-    }
-
-    pub fn reads_row_numbers(&self) -> bool {
-        matches!(self.start, FrameStart::EarlierRows(_)) && self.get_ring_length() == 0
     }
 
     /// Returns the aggregate of each row's frame. A count is an integer, whatever the call's type.
     pub fn add_rows(&mut self, inputs: &WindowRows<'_>) -> Attempt<Column> {
         let row_count = inputs.keys.len();
-        let bounds = match self.start {
-            FrameStart::Unbounded => None,
-            FrameStart::EarlierRows(_) if self.get_ring_length() > 0 => None,
-            FrameStart::EarlierRows(count) => Some((
-                inputs.row_numbers,
-                map_slice(inputs.row_numbers, move |number| number - count),
-            )),
+        let mut starts = None;
+        if let FrameStart::Time(start) = self.start {
             // Only the results of earlier rows are output during the padding.
-            FrameStart::Time(_) if inputs.rows.is_none() => return Ok(Column::nulls(row_count)),
-            FrameStart::Time(start) => {
-                let starts = inputs.evaluate(start)?;
-                let (times, starts) =
-                    inputs.times.zip(get_times(&starts)?).ok_or(Interruption::Abandoned)?;
-                let is_trailing =
-                    !map_pairs(starts, times, |start, time| start > time).contains(&true);
-                require(is_trailing && self.last_start <= starts[0] && is_ascending(starts))?;
-                self.last_start = starts[row_count - 1];
-                Some((times, starts.to_vec()))
+            if inputs.rows.is_none() {
+                self.value_counts = vec![0; row_count];
+                return Ok(Column::nulls(row_count));
+            }
+            starts = Some(inputs.evaluate(start)?);
+        }
+        let bounds = starts.as_ref().map(|starts| self.check_starts(inputs, starts)).transpose()?;
+        self.row_count += row_count as u64;
+        let factors = self.call.arguments.iter().flat_map(list_factors);
+        let factors = factors.map(|factor| inputs.evaluate(factor)).collect::<Attempt<Vec<_>>>()?;
+        let nulls = self.find_skipped_rows(inputs, factors.iter().map(|factor| &**factor))?;
+        let nulls = nulls.as_deref();
+        if self.call.function.is_idempotent() {
+            return self.select_extrema(inputs, &factors[0], nulls, bounds);
+        }
+        bounds
+            .into_iter()
+            .for_each(|[times, starts]| self.queue.add_rows(inputs.keys, times, starts));
+        if self.call.function == AggregateFunction::Count {
+            self.sum_words(inputs, nulls, Vec::new())?;
+            return Ok(ColumnData::Integer(std::mem::take(&mut self.value_counts)).into());
+        }
+        let data = if self.call.data_type == DataType::ExactFloat {
+            let limbs = self.splitter.split_factors(factors, nulls, row_count);
+            build_terms(
+                self.sum_words(inputs, nulls, limbs.ok_or(Interruption::Abandoned)?)?,
+                row_count,
+            )
+        } else {
+            let words = self.convert_values(&factors[0], nulls)?;
+            let words =
+                nulls.map_or_else(|| words.to_vec(), |nulls| replace_nulls(&words, nulls, 0));
+            let (min, max) = find_min_max(&words).unwrap_or_default();
+            self.max_word = self.max_word.max(min.unsigned_abs()).max(max.unsigned_abs());
+            let sums = self.sum_words(inputs, nulls, vec![(0, words)])?.remove(0).1;
+            match (self.format, &self.call.data_type) {
+                (Format::Unknown, _) => return Ok(Column::nulls(row_count)),
+                (Format::Integer, DataType::BigInt) => ColumnData::Integer(sums),
+                (Format::Integer, DataType::Numeric(_)) => {
+                    ColumnData::Decimal { scale: 0, mantissas: sums }
+                }
+                (Format::Decimal { scale }, DataType::Numeric(_)) => {
+                    ColumnData::Decimal { scale, mantissas: sums }
+                }
+                _ => return Err(Interruption::Abandoned),
             }
         };
-        let values =
-            self.call.arguments.first().map(|argument| inputs.evaluate(argument)).transpose()?;
-        let nulls = self.find_skipped_rows(inputs, values.as_deref())?;
-        let additions = Additions {
-            keys: inputs.keys,
-            key_count: inputs.key_count,
-            nulls: nulls.as_deref(),
-            ring_length: self.get_ring_length(),
-            is_delayed: self.is_delayed,
-            bounds: bounds.as_ref().map(|(coordinates, starts)| (*coordinates, starts.as_slice())),
-        };
-        let Some(values) = values.filter(|_| self.call.function != AggregateFunction::Count) else {
-            return Ok(ColumnData::Integer(
-                self.integers.add_to_sums(&additions, &vec![0; row_count]).1,
-            )
-            .into());
-        };
-        let words = self.convert_values(&values, additions.nulls)?;
-        match (self.call.function, self.format) {
-            (AggregateFunction::Sum, Format::FloatBits) => self.sum_floats(&additions, &words),
-            (AggregateFunction::Sum, _) => self.sum_integers(&additions, &words),
-            _ => self.select_extrema(&additions, &words),
-        }
+        Ok(Column::new(data, Some(map_slice(&self.value_counts, |count| count == 0))))
     }
 
-    fn find_skipped_rows(
+    /// Returns each row's time and the least one of its frame.
+    fn check_starts<'r>(
+        &mut self,
+        inputs: &WindowRows<'r>,
+        starts: &'r Column,
+    ) -> Attempt<[&'r [i64]; 2]> {
+        let (times, starts) =
+            inputs.times.zip(get_times(starts)?).ok_or(Interruption::Abandoned)?;
+        let is_leading = map_pairs(starts, times, |start, time| start > time);
+        require(!test_any(&is_leading, |is_leading| is_leading))?;
+        require(self.last_start <= starts[0] && is_ascending(starts))?;
+        self.last_start = starts[starts.len() - 1];
+        Ok([times, starts])
+    }
+
+    fn find_skipped_rows<'v>(
         &self,
         inputs: &WindowRows<'_>,
-        values: Option<&Column>,
+        factors: impl Iterator<Item = &'v Column>,
     ) -> Attempt<Option<Vec<bool>>> {
-        let mut nulls = values.and_then(|values| values.nulls.clone());
         if inputs.rows.is_none() {
-            nulls = Some(vec![true; inputs.keys.len()]);
-        } else if let Some(filter) = &self.call.filter {
+            return Ok(Some(vec![true; inputs.keys.len()]));
+        }
+        let mut masks = Vec::from_iter(factors.filter_map(|factor| factor.nulls.clone()));
+        if let Some(filter) = &self.call.filter {
             let passes = inputs.evaluate(filter)?;
-            let mut fails = match &passes.data {
+            masks.push(match &passes.data {
                 ColumnData::Boolean(passes) => map_slice(passes, |passes| !passes),
                 _ => passes.iter().map(|passes| passes != Value::Boolean(true)).collect(),
-            };
-            for nulls in [&passes.nulls, &nulls].into_iter().flatten() {
-                fails = map_pairs(&fails, nulls, |fails, is_null| fails | is_null);
-            }
-            nulls = Some(fails);
+            });
+            masks.extend(passes.nulls.clone());
         }
-        Ok(nulls)
+        Ok(masks
+            .into_iter()
+            .reduce(|left, right| map_pairs(&left, &right, |left, right| left | right)))
     }
 
-    /// Returns zero for each of the `nulls`.
+    /// The words of the `nulls` are arbitrary.
     fn convert_values<'v>(
         &mut self,
         values: &'v Column,
@@ -260,230 +216,119 @@ impl<'a> FrameAggregate<'a> {
         let (format, words) = Format::convert_column(values).ok_or(Interruption::Abandoned)?;
         require([Format::Unknown, format].contains(&self.format))?;
         self.format = format;
-        let words = match nulls {
-            Some(nulls) => {
-                map_pairs(&words, nulls, |word, is_null| if is_null { 0 } else { word }).into()
-            }
-            None => words,
-        };
-        // The representation of a result that equals zero or NaN would depend on the order.
-        let is_ambiguous =
-            |word| is_negative_zero(restore_float(word)) | restore_float(word).is_nan();
-        require(format != Format::FloatBits || !test_any(&words, is_ambiguous))?;
         Ok(words)
     }
 
-    fn sum_integers(&mut self, additions: &Additions<'_>, words: &[i64]) -> Attempt<Column> {
-        let format = match (self.format, &self.call.data_type) {
-            (Format::Unknown, _)
-            | (Format::Integer, DataType::BigInt)
-            | (Format::Decimal { .. }, DataType::Numeric(_)) => self.format,
-            (Format::Integer, DataType::Numeric(_)) => Format::Decimal { scale: 0 },
-            _ => return Err(Interruption::Abandoned),
+    /// Returns the sums of `limbs`, each of which has the exponent of its unit, and zero for the `nulls`.
+    /// They include the limbs of all earlier batches. Also sets `value_counts`.
+    fn sum_words(
+        &mut self,
+        inputs: &WindowRows<'_>,
+        nulls: Option<&[bool]>,
+        limbs: Vec<(i32, Vec<i64>)>,
+    ) -> Attempt<Vec<(i32, Vec<i64>)>> {
+        let (&WindowRows { keys, key_count, .. }, width) = (inputs, get_count_width(self.start));
+        let (extent, max_count) = match self.start {
+            FrameStart::Unbounded => (Extent::Unbounded, self.row_count),
+            FrameStart::EarlierRows(count) => {
+                (Extent::Rows { length: count + 1, is_delayed: self.is_delayed }, count as u64 + 1)
+            }
+            FrameStart::Time(_) => (Extent::Queue(&self.queue), self.queue.count_rows() as u64),
         };
-        let (min, max) = find_min_max(words).unwrap_or_default();
-        let magnitude = min.unsigned_abs().max(max.unsigned_abs());
-        self.max_total = match additions.ring_length {
-            0 => self.max_total.saturating_add(magnitude.saturating_mul(words.len() as u64)),
-            _ => magnitude.saturating_add(1).saturating_mul(1 << (2 * additions.get_count_width())),
+        let max_word = self.max_word.max(self.splitter.get_max_limb()).saturating_add(1);
+        require(max_word.saturating_mul(max_count << width) <= i64::MAX as u64)?;
+        let presences = match nulls {
+            Some(nulls) => map_slice(nulls, |is_null| i64::from(!is_null)),
+            None => vec![1; keys.len()],
         };
-        require(self.max_total <= i64::MAX as u64)?;
-        let (sums, counts) = self.integers.add_to_sums(additions, words);
-        Ok(format.restore_column(sums, Some(map_slice(&counts, |count| count == 0))))
-    }
-
-    fn sum_floats(&mut self, additions: &Additions<'_>, words: &[i64]) -> Attempt<Column> {
-        let (min_exponent, max_exponent) = fold_slice(words, (1024, -1074), |(min, max), word| {
-            let exponent = decompose_float(restore_float(word)).1;
-            if word == 0 { (min, max) } else { (exponent.min(min), exponent.max(max)) }
-        });
-        let top_exponent = max_exponent + f64::MANTISSA_DIGITS as i32;
-        let has_values = min_exponent <= max_exponent;
-        if has_values && self.unit.is_none() {
-            self.unit = Some(top_exponent + FLOAT_HEADROOM_BITS - 127);
+        if width > 0 {
+            self.packed_exponent = self.packed_exponent.or(limbs.first().map(|limb| limb.0));
         }
-        let unit = self.unit.unwrap_or(0);
-        require(!test_any(words, |word| restore_float(word).is_infinite()))?;
-        require(!has_values || top_exponent - unit <= MAX_MULTIPLE_BITS)?;
-        let mut is_exact = true;
-        let multiples = Vec::from_iter(words.iter().map(|&word| {
-            let (mantissa, exponent) = decompose_float(restore_float(word));
-            let (mantissa, dropped_count) = (i128::from(mantissa), (unit - exponent).clamp(0, 127));
-            is_exact &= mantissa.trailing_zeros() as i32 >= dropped_count;
-            (mantissa >> dropped_count) << (exponent - unit).clamp(0, 127)
+        let sums = Vec::from_iter(limbs.into_iter().map(|(exponent, words)| {
+            let sums = self.sums.entry(exponent).or_default();
+            if Some(exponent) != self.packed_exponent {
+                return (exponent, sums.add_words(&extent, keys, key_count, words));
+            }
+            // The counts of the earlier batches, which had no limb, are a sum of this form.
+            if !self.counts.is_empty() {
+                *sums = std::mem::take(&mut self.counts);
+            }
+            let words = map_pairs(&words, &presences, move |word, count| word << width | count);
+            let frames = sums.add_words(&extent, keys, key_count, words);
+            self.value_counts = map_slice(&frames, move |frame| frame & ((1 << width) - 1));
+            (exponent, map_slice(&frames, move |frame| frame >> width))
         }));
-        require(is_exact)?;
-        let (sums, counts) = self.multiples.add_to_sums(additions, &multiples);
-        Ok(build_exact_floats(sums, unit, map_slice(&counts, |count| count == 0)))
+        if self.packed_exponent.is_none() {
+            self.value_counts = self.counts.add_words(&extent, keys, key_count, presences);
+        }
+        Ok(sums)
     }
 
-    fn select_extrema(&mut self, additions: &Additions<'_>, words: &[i64]) -> Attempt<Column> {
+    fn select_extrema(
+        &mut self,
+        inputs: &WindowRows<'_>,
+        values: &Column,
+        nulls: Option<&[bool]>,
+        bounds: Option<[&[i64]; 2]>,
+    ) -> Attempt<Column> {
+        let (words, &WindowRows { keys, key_count, .. }) =
+            (self.convert_values(values, nulls)?, inputs);
+        let words =
+            nulls.map_or(Cow::Borrowed(&*words), |nulls| replace_nulls(&words, nulls, 0).into());
         let inversion = -i64::from(self.call.function == AggregateFunction::Max);
         let is_float = self.format == Format::FloatBits;
+        // The representation of a result that equals zero or NaN would depend on the order.
+        let is_ambiguous = |value: f64| is_negative_zero(value) | value.is_nan();
+        require(!is_float || !test_any(&words, |word| is_ambiguous(f64::from_bits(word as u64))))?;
         // This orders the bits of doubles other than NaN, and is its own inverse.
         let flip = move |word: i64| if is_float && word < 0 { word ^ i64::MAX } else { word };
-        let (minima, nulls) = self
-            .integers
-            .add_to_minima(additions, &map_slice(words, move |word| flip(word) ^ inversion));
-        let words = map_pairs(
-            &minima,
-            &nulls,
-            move |rank, is_null| if is_null { 0 } else { flip(rank ^ inversion) },
-        );
-        Ok(self.format.restore_column(words, Some(nulls)))
+        let ranks = map_slice(&words, move |word| flip(word) ^ inversion);
+        require(!test_any(&ranks, |rank| rank == EMPTY_WORD))?;
+        let ranks = nulls.map(|nulls| replace_nulls(&ranks, nulls, EMPTY_WORD)).unwrap_or(ranks);
+        let minima = match (bounds, get_ring_length(self.start)) {
+            (Some(bounds), _) => self.minima.add_to_queues(keys, key_count, &ranks, bounds),
+            (None, 0) => self.minima.add_to_prefixes(keys, key_count, &ranks),
+            (None, length) => self.minima.add_to_rings(keys, key_count, &ranks, length),
+        };
+        let restore_word = move |rank| if rank == EMPTY_WORD { 0 } else { flip(rank ^ inversion) };
+        let nulls = map_slice(&minima, |rank| rank == EMPTY_WORD);
+        Ok(self.format.restore_column(map_slice(&minima, restore_word), Some(nulls)))
     }
 }
 
-#[inline(always)]
-fn restore_float(word: i64) -> f64 {
-    f64::from_bits(word as u64)
+fn get_ring_length(start: FrameStart<'_>) -> usize {
+    if let FrameStart::EarlierRows(count) = start { count + 1 } else { 0 }
 }
 
-impl<T: Addend> Frames<T> {
-    fn estimate_bytes(&self, key_count: usize, ring_length: usize) -> usize {
-        key_count
-            * ((REGISTER_LENGTH / 2).max(1 + ring_length) * size_of::<(T, i64)>()
-                + size_of::<VecDeque<(i64, T)>>())
-            + (self.queue_capacity + self.unmeasured_row_count) * size_of::<(i64, T)>()
-    }
+/// Returns the low bits of a sum that count the values of its frame, or zero if they have their own sum.
+fn get_count_width(start: FrameStart<'_>) -> u32 {
+    let length = Some(get_ring_length(start)).filter(|&length| length < MAX_PACKED_LENGTH);
+    length.map_or(0, |length| usize::BITS - length.leading_zeros())
+}
 
-    fn prepare_partitions(&mut self, additions: &Additions<'_>) {
-        self.totals.resize(additions.key_count, Default::default());
-        if additions.bounds.is_some() {
-            self.queues.resize(additions.key_count, VecDeque::new());
-            if self.unmeasured_row_count >= 8 * additions.key_count {
-                self.queue_capacity = self.queues.iter().map(VecDeque::capacity).sum();
-                self.unmeasured_row_count = 0;
-            }
-            self.unmeasured_row_count += additions.keys.len();
+/// Returns the one or two floats whose exact product is `argument`, or else `argument`.
+fn list_factors(argument: &Expr) -> &[Expr] {
+    match argument.as_call() {
+        Some((Function::Cast | Function::Multiply, factors))
+            if *argument.get_type() == DataType::ExactFloat
+                && factors.iter().all(|factor| factor.get_type().is_float()) =>
+        {
+            factors
+        }
+        _ => std::slice::from_ref(argument),
+    }
+}
+
+/// Each of `sums` has the exponent of its unit.
+fn build_terms(sums: Vec<(i32, Vec<i64>)>, row_count: usize) -> ColumnData {
+    const HALF_WORD_MASK: i64 = u32::MAX as i64;
+    let mut terms = Vec::new();
+    for (exponent, words) in sums {
+        let unit = f64::from_bits(((exponent + 1023) as u64) << 52);
+        let is_wide = test_any(&words, |word| word.unsigned_abs() > 1 << f64::MANTISSA_DIGITS);
+        for &mask in if is_wide { &[!HALF_WORD_MASK, HALF_WORD_MASK][..] } else { &[-1] } {
+            terms.push(map_slice(&words, move |word| (word & mask) as f64 * unit));
         }
     }
-
-    /// Returns the sum and the count of each frame. A skipped row has the value zero.
-    fn add_to_sums(&mut self, additions: &Additions<'_>, values: &[T]) -> (Vec<T>, Vec<i64>) {
-        if additions.ring_length > 0 {
-            return self.add_to_rings(additions, values);
-        }
-        self.prepare_partitions(additions);
-        let (mut sums, mut counts) = (values.to_vec(), vec![1; values.len()]);
-        if let Some(nulls) = additions.nulls {
-            counts = map_slice(nulls, |is_null| i64::from(!is_null));
-        }
-        let totals = self.totals.as_mut_slice();
-        let rows =
-            additions.keys.iter().map(|&key| key as usize).zip(sums.iter_mut().zip(&mut counts));
-        // Each row's value and count are replaced by those of its frame.
-        let mut add_row = |key: usize, (sum, count): (&mut T, &mut i64), removed: (T, i64)| {
-            let total = &mut totals[key];
-            *sum += total.0;
-            *sum -= removed.0;
-            *count += total.1 - removed.1;
-            *total = (*sum, *count);
-        };
-        if let Some((coordinates, starts)) = additions.bounds {
-            for ((key, row), (&coordinate, &start)) in rows.zip(coordinates.iter().zip(starts)) {
-                let (queue, mut removed) = (&mut self.queues[key], (T::default(), 0));
-                while let Some((_, value)) = queue.pop_front_if(|entry| entry.0 < start) {
-                    removed.0 += value;
-                    removed.1 += 1;
-                }
-                if *row.1 > 0 {
-                    queue.push_back((coordinate, *row.0));
-                }
-                add_row(key, row, removed);
-            }
-        } else {
-            rows.for_each(|(key, row)| add_row(key, row, Default::default()));
-        }
-        (sums, counts)
-    }
-
-    fn add_to_rings(&mut self, additions: &Additions<'_>, values: &[T]) -> (Vec<T>, Vec<i64>) {
-        let width = additions.get_count_width();
-        let append_count =
-            move |value: T, is_null: bool| (value << width).add_wrapping((!is_null).into());
-        let words = match additions.nulls {
-            Some(nulls) => map_pairs(values, nulls, append_count),
-            None => map_slice(values, move |value| append_count(value, false)),
-        };
-        let frames = match additions.ring_length < REGISTER_LENGTH {
-            true => self.shift_registers(additions, &words),
-            false => self.advance_rings(additions, words),
-        };
-        (
-            map_slice(&frames, move |frame| frame >> width),
-            map_slice(&frames, move |frame| frame.get_low_word() & ((1 << width) - 1)),
-        )
-    }
-
-    /// Returns the sum of `words` over each frame.
-    fn shift_registers(&mut self, additions: &Additions<'_>, words: &[T]) -> Vec<T> {
-        self.registers.resize(additions.key_count, Register::default());
-        let (registers, is_delayed) = (self.registers.as_mut_slice(), additions.is_delayed);
-        let first_index = (additions.ring_length - usize::from(!is_delayed)) % REGISTER_LENGTH;
-        let (keys, words) = (additions.keys, &words[..additions.keys.len()]);
-        run_vectorized(
-            #[inline(always)]
-            move || {
-                map_indexed(
-                    keys,
-                    #[inline(always)]
-                    move |row, key| {
-                        let later_key = keys.get(row + PREFETCH_DISTANCE).unwrap_or(&0);
-                        prefetch_value(registers, *later_key as usize);
-                        let totals = &mut registers[key].0;
-                        let total = totals[0].add_wrapping(words[row]);
-                        let sum = select_unpredictable(is_delayed, totals[0], total)
-                            .subtract_wrapping(totals[first_index]);
-                        let old_totals = *totals;
-                        *totals = std::array::from_fn(|index| {
-                            if index == 0 { total } else { old_totals[index - 1] }
-                        });
-                        sum
-                    },
-                )
-            },
-        )
-    }
-
-    /// As [`Self::shift_registers`].
-    fn advance_rings(&mut self, additions: &Additions<'_>, mut totals: Vec<T>) -> Vec<T> {
-        let length = additions.ring_length as u32;
-        self.ring_heads.resize(additions.key_count, Default::default());
-        self.rings.resize(additions.key_count * additions.ring_length, T::default());
-        let (heads, words, is_delayed) =
-            (&mut self.ring_heads[..], &mut totals[..], additions.is_delayed);
-        let slots = map_indexed(additions.keys, move |row, key| {
-            let (total, position) = &mut heads[key];
-            let previous_total = std::mem::replace(total, total.add_wrapping(words[row]));
-            words[row] = if is_delayed { previous_total } else { *total };
-            advance_position(position, key, length)
-        });
-        let earlier_totals = swap_indexes(&mut self.rings, &slots, &totals);
-        map_pairs(&totals, &earlier_totals, T::subtract_wrapping)
-    }
-
-    /// Returns the least value of each frame, and whether it has none.
-    fn add_to_minima(&mut self, additions: &Additions<'_>, values: &[T]) -> (Vec<T>, Vec<bool>) {
-        self.prepare_partitions(additions);
-        let rows = additions.keys.iter().zip(values).enumerate();
-        let minima = rows.map(|(row, (&key, &value))| {
-            let has_value = additions.nulls.is_none_or(|nulls| !nulls[row]);
-            let Some((coordinates, starts)) = additions.bounds else {
-                let (minimum, count) = &mut self.totals[key as usize];
-                let is_better = has_value & ((*count == 0) | (value < *minimum));
-                *minimum = select_unpredictable(is_better, value, *minimum);
-                *count += i64::from(has_value);
-                return (*minimum, *count == 0);
-            };
-            let queue = &mut self.queues[key as usize];
-            while queue.pop_front_if(|entry| entry.0 < starts[row]).is_some() {}
-            if has_value {
-                while queue.pop_back_if(|entry| entry.1 >= value).is_some() {}
-                queue.push_back((coordinates[row], value));
-            }
-            queue.front().map_or((T::default(), true), |entry| (entry.1, false))
-        });
-        minima.unzip()
-    }
+    ColumnData::FloatTerms(if terms.is_empty() { vec![vec![0.0; row_count]] } else { terms })
 }

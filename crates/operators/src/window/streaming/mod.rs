@@ -8,11 +8,13 @@
 mod call;
 mod delay;
 mod frames;
+mod minima;
+mod sums;
 mod ties;
 
 use std::sync::Arc;
 
-use call::{StreamingCall, WindowRows};
+use call::{StreamingCall, WindowRows, compute_results, share_counts};
 use cutwise_algebra::{Plan, Window, WindowCall, WindowFunction, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::simd::{map_indexed, map_slice, test_any};
@@ -165,6 +167,7 @@ impl<'a> StreamingWindow<'a> {
     ) -> Attempt<Self> {
         let lookahead = calls.iter().map(StreamingCall::get_lookahead).max().unwrap_or(0);
         calls.iter_mut().for_each(|call| call.set_lookahead(lookahead));
+        share_counts(&mut calls);
         let (columns, time_index) = (window.input.get_column_ids(), source.time_index);
         let fields = window.input.get_fields().into_iter().filter(|_| lookahead > 0);
         let column_delays = Vec::from_iter(fields.map(|field| {
@@ -327,8 +330,7 @@ fn compute_output(
             *column = Arc::new(delay.shift_values(inputs.keys, inputs.key_count, column));
         }
     }
-    let mut results =
-        calls.iter_mut().map(|call| call.compute_results(inputs)).collect::<Attempt<Vec<_>>>()?;
+    let mut results = compute_results(calls, inputs)?;
     let first_number = lookahead as i64 + 1;
     let is_due = match inputs.marked_index.map(|index| &output.columns[index].nulls) {
         Some(nulls) => map_slice(nulls.as_deref().unwrap_or_default(), |is_null| !is_null),
