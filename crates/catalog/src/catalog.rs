@@ -7,7 +7,7 @@ use std::time::Duration;
 use cutwise_disk::Disk;
 use cutwise_runtime::spawn_task;
 use cutwise_transport::{ClusterIdentity, Mesh};
-use cutwise_types::{Error, NodeSet, Result, SqlState, TableSchema};
+use cutwise_types::{Error, NodeSet, Result, SqlState};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -16,6 +16,7 @@ use crate::confirmation::Confirmation;
 use crate::consensus::{
     ConsensusClient, MinTerms, ReplicaConfirmation, poll_voter_logs, run_consensus,
 };
+use crate::discarded_state::{DISCARDED_STATE_FILE, DiscardedState, restore_discarded_state};
 use crate::file::{CatalogFile, IDENTITY_FILE, SNAPSHOT_FILE};
 use crate::flooding::Flooder;
 use crate::founding::{decide_on_founding, report_unproven_clusters};
@@ -23,7 +24,6 @@ use crate::genesis::GENESIS_VERSION;
 use crate::history::History;
 use crate::identity::{StoredIdentity, check_owner, establish_identity};
 use crate::interruptions::InterruptionMonitor;
-use crate::lost_tables::{LOST_TABLES_FILE, restore_lost_tables};
 use crate::seed_record::{SEED_FILE, SeedRecord};
 use crate::{CatalogChange, CatalogSnapshot};
 
@@ -76,8 +76,10 @@ impl Catalog {
         let identity_file = CatalogFile::new(disk.clone(), IDENTITY_FILE, shutdown.clone());
         let consensus_file = CatalogFile::new(disk.clone(), CONSENSUS_FILE, shutdown.clone());
         let seed_file = CatalogFile::new(disk.clone(), SEED_FILE, shutdown.clone());
-        let lost_tables_file = CatalogFile::new(disk.clone(), LOST_TABLES_FILE, shutdown.clone());
-        let stored_lost_tables: Vec<_> = lost_tables_file.read_value().await?.unwrap_or_default();
+        let discarded_state_file =
+            CatalogFile::new(disk.clone(), DISCARDED_STATE_FILE, shutdown.clone());
+        let stored_discarded_state: DiscardedState =
+            discarded_state_file.read_value().await?.unwrap_or_default();
         let min_terms_file = CatalogFile::new(disk, MIN_TERMS_FILE, shutdown.clone());
         let min_terms = MinTerms::load(min_terms_file).await?;
         let stored: Option<CatalogSnapshot> = snapshot_file.read_value().await?;
@@ -111,7 +113,7 @@ impl Catalog {
             stored => choose_initial_snapshot(stored, &genesis),
         };
         let history = Arc::new(History::new(mesh, genesis, initial, is_established, seed_record));
-        history.lost_tables.send_replace(stored_lost_tables.clone());
+        history.discarded_state.send_replace(stored_discarded_state.clone());
         spawn_task(&shutdown, log_missing_catalog(history.clone()));
         spawn_task(&shutdown, report_unproven_clusters(history.clone()));
         let (synchronized_sender, is_synchronized) = watch::channel(false);
@@ -132,8 +134,8 @@ impl Catalog {
         let writer = CatalogWriter {
             snapshot_file,
             identity_file,
-            lost_tables_file,
-            stored_lost_tables,
+            discarded_state_file,
+            stored_discarded_state,
             authority_fingerprint,
             node_name,
             stored_identity,
@@ -149,7 +151,7 @@ impl Catalog {
                 biased;
                 run_consensus(history.clone(), handle.client.clone(), consensus_file, min_terms),
                 establish_identity(history.clone(), handle.client.clone()),
-                restore_lost_tables(&handle, &history),
+                restore_discarded_state(&handle, &history),
             );
         };
         spawn_task(&shutdown, consensus);
@@ -184,15 +186,25 @@ impl Catalog {
     }
 
     /// Waits until this node has the catalog of a cluster, and has caught up with its reachable
-    /// neighbours. Call it before serving.
+    /// neighbours. If it knows a write's outcome that the catalog contradicts, that must be recorded too.
+    /// Call it before serving.
     pub async fn wait_until_synchronized(&self) {
         self.history.wait_until_established().await;
         self.wait_for_neighbours().await;
+        let is_consistent = |state: &DiscardedState| {
+            !state.reports.iter().any(|report| self.get_snapshot().contradicts_report(report))
+        };
+        let _ = self.history.discarded_state.subscribe().wait_for(is_consistent).await;
     }
 
     /// Waits until the catalog has each table that this node knew before a recovery discarded it.
     pub async fn wait_for_restored_tables(&self) {
-        let _ = self.history.lost_tables.subscribe().wait_for(Vec::is_empty).await;
+        let _ = self
+            .history
+            .discarded_state
+            .subscribe()
+            .wait_for(|state| state.tables.is_empty())
+            .await;
     }
 
     /// Completes if the cluster's catalog would misread the seeded rows. The node then never serves.
@@ -366,8 +378,8 @@ fn choose_initial_snapshot(
 struct CatalogWriter {
     snapshot_file: CatalogFile,
     identity_file: CatalogFile,
-    lost_tables_file: CatalogFile,
-    stored_lost_tables: Vec<Arc<TableSchema>>,
+    discarded_state_file: CatalogFile,
+    stored_discarded_state: DiscardedState,
     authority_fingerprint: u64,
     node_name: String,
     stored_identity: Option<StoredIdentity>,
@@ -379,12 +391,12 @@ impl CatalogWriter {
         history.wait_until_established().await;
         let (mut snapshots, mut identities) =
             (history.watch_snapshot(), history.mesh.watch_identity());
-        let mut lost_tables = history.lost_tables.subscribe();
+        let mut discarded_state = history.discarded_state.subscribe();
         loop {
             let snapshot = snapshots.borrow_and_update().clone();
             let identity = *identities.borrow_and_update();
-            let tables = lost_tables.borrow_and_update().clone();
-            if let Err(error) = self.write_files(&snapshot, identity, tables).await {
+            let state = discarded_state.borrow_and_update().clone();
+            if let Err(error) = self.write_files(&snapshot, identity, state).await {
                 tracing::warn!(%error, "cannot store the catalog");
                 sleep(STORE_RETRY_DELAY).await;
                 continue;
@@ -393,7 +405,7 @@ impl CatalogWriter {
                 biased;
                 _ = snapshots.changed() => {}
                 _ = identities.changed() => {}
-                _ = lost_tables.changed() => {}
+                _ = discarded_state.changed() => {}
             }
         }
     }
@@ -402,11 +414,11 @@ impl CatalogWriter {
         &mut self,
         snapshot: &CatalogSnapshot,
         identity: ClusterIdentity,
-        lost_tables: Vec<Arc<TableSchema>>,
+        discarded_state: DiscardedState,
     ) -> Result<()> {
-        if lost_tables != self.stored_lost_tables {
-            self.lost_tables_file.write_value(|| &lost_tables).await?;
-            self.stored_lost_tables = lost_tables;
+        if discarded_state != self.stored_discarded_state {
+            self.discarded_state_file.write_value(|| &discarded_state).await?;
+            self.stored_discarded_state = discarded_state;
         }
         let is_snapshot_new = snapshot.version > *self.stored_version.borrow();
         let current = StoredIdentity {

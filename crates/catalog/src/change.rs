@@ -126,7 +126,7 @@ pub enum CatalogChange {
         old: Arc<TableSchema>,
         new: Arc<TableSchema>,
     },
-    /// Follows a loss of changes. With a flooded snapshot, it applies only if that is newer.
+    /// Followed a loss of changes up to format version 6. With a flooded snapshot, it applies only if that is newer.
     SkipLostChanges(Option<Arc<CatalogSnapshot>>),
     TransactionStep {
         id: u64,
@@ -149,6 +149,13 @@ pub enum CatalogChange {
         expected_topology_version: u64,
         delta: cutwise_topology::TopologyDelta,
         checksum: u64,
+    },
+    LostCommits(crate::LostCommitChange),
+    /// Is part of a transaction that deletes all rows of `table` and inserts others. Fails with 40001 if
+    /// another refill was committed after `base_version`, which preceded the deletion's snapshot.
+    Refill {
+        table: TableId,
+        base_version: u64,
     },
 }
 
@@ -197,6 +204,8 @@ impl CatalogSnapshot {
             DropTable { name, if_exists, cascade } => match self.tables.remove(name) {
                 Some(table) => {
                     self.replicated.tables.remove(&table.id);
+                    self.refill_versions.remove(&table.id);
+                    self.lost_commits.incomplete_tables.remove(&table.id);
                     self.drop_dependent_objects(name, *cascade)
                 }
                 None => {
@@ -309,6 +318,8 @@ impl CatalogSnapshot {
                 self.skip_lost_changes(flooded.as_deref());
                 Ok(())
             }
+            LostCommits(change) => self.apply_lost_commit_change(change),
+            Refill { table, base_version } => self.record_refill(*table, *base_version),
             SpreadVoters => {
                 self.spread_voters();
                 Ok(())

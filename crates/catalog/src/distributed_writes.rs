@@ -6,13 +6,12 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::CatalogSnapshot;
 use crate::transactions::create_aborted_error;
+use crate::{CatalogSnapshot, NumberRanges};
 
 /// More writes than this are not among the changes that a recovery discards.
 const NUMBER_MARGIN: u64 = 1 << 20;
@@ -31,25 +30,14 @@ pub struct DistributedWrite {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteNumbers {
     pub next_number: u64,
-    /// Ascending, and not adjacent.
-    pub committed_ranges: Arc<Vec<Range<u64>>>,
+    pub committed: NumberRanges,
 }
 
 impl WriteNumbers {
-    pub(crate) fn record_commit(&mut self, number: u64) {
-        let ranges = Arc::make_mut(&mut self.committed_ranges);
-        let first_index = ranges.partition_point(|range| range.end < number);
-        let end_index = ranges.partition_point(|range| range.start <= number + 1);
-        let merged =
-            ranges[first_index..end_index].iter().fold(number..number + 1, |all, range| {
-                all.start.min(range.start)..all.end.max(range.end)
-            });
-        ranges.splice(first_index..end_index, [merged]);
-    }
-
-    /// Keeps the number of a lost write, which counts as aborted, from being assigned again.
-    pub(crate) fn skip_lost_numbers(&mut self) {
+    /// Keeps the number of a lost write from being assigned again. Returns the skipped numbers.
+    pub(crate) fn skip_lost_numbers(&mut self) -> Range<u64> {
         self.next_number += NUMBER_MARGIN;
+        self.next_number - NUMBER_MARGIN..self.next_number
     }
 }
 
@@ -88,16 +76,20 @@ impl CatalogSnapshot {
         });
         Ok(())
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    pub(crate) fn record_commit(&mut self, number: u64) {
+        self.write_numbers.committed.insert_range(number..number + 1);
+        self.lost_commits.remove_numbers(&NumberRanges::from_iter([number]));
+    }
 
-    #[test]
-    fn commits_in_any_order_leave_one_range_between_two_aborts() {
-        let mut numbers = WriteNumbers::default();
-        [5, 0, 2, 1, 7, 4].into_iter().for_each(|number| numbers.record_commit(number));
-        assert_eq!(*numbers.committed_ranges, [0..3, 4..6, 7..8]);
+    pub(crate) fn record_refill(&mut self, table: TableId, base_version: u64) -> Result<()> {
+        let Some(schema) = self.get_table_by_id(table) else { return Ok(()) };
+        if self.refill_versions.get(&table).is_some_and(|&version| version > base_version) {
+            let message =
+                format!("a concurrent transaction replaced the rows of \"{}\"", schema.name);
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        }
+        self.refill_versions.insert(table, self.version + 1);
+        Ok(())
     }
 }

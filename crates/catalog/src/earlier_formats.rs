@@ -31,6 +31,10 @@ fn create_catalog(format: u8) -> CatalogSnapshot {
     catalog.unstarted_nodes = select_node(3, NodeId(4));
     catalog.voter_spacing = usize::from(format >= 3) * 2;
     catalog.recovery.initialized_homes = select_node(4, NodeId(5));
+    if format >= 6 {
+        catalog.write_numbers.next_number = 9;
+        catalog.write_numbers.committed.insert_range(2..7);
+    }
     catalog
 }
 
@@ -53,6 +57,8 @@ fn encode_catalog(catalog: &CatalogSnapshot, format: u8) -> Vec<u8> {
         (4, encode_message(&recovery.initialized_homes)),
         (3, encode_message(&(&catalog.unstarted_nodes, catalog.voter_spacing))),
         (4, encode_message(&(&catalog.prepared_transactions, &catalog.dropped_names))),
+        (6, encode_message(&(&catalog.replicated, &catalog.restore_points))),
+        (6, encode_message(&(9u64, vec![(2u64, 7u64)]))),
     ];
     let fields = fields.into_iter().filter(|(first_format, _)| format >= *first_format);
     let body = Vec::from_iter(fields.flat_map(|(_, bytes)| bytes));
@@ -61,7 +67,7 @@ fn encode_catalog(catalog: &CatalogSnapshot, format: u8) -> Vec<u8> {
 
 #[tokio::test]
 async fn each_earlier_format_opens_whole() {
-    for format in 1..=5 {
+    for format in 1..=6 {
         let (disk, expected) = (MemoryDisk::default(), create_catalog(format));
         disk.replace_file(SNAPSHOT_FILE, &encode_catalog(&expected, format)).unwrap();
         let disk: Arc<dyn Disk> = Arc::new(disk);

@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u8 = 6;
+const FORMAT_VERSION: u8 = 7;
 
 pub(crate) const SNAPSHOT_FILE: &str = "catalog";
 pub(crate) const IDENTITY_FILE: &str = "catalog-identity";
@@ -47,6 +47,13 @@ pub(crate) fn decode_since_version_6<'de, D: Deserializer<'de>, T: Deserialize<'
     deserializer: D,
 ) -> Result<T, D::Error> {
     if DECODED_VERSION.get() < 6 { Ok(T::default()) } else { T::deserialize(deserializer) }
+}
+
+/// Decodes a field that format version 6 lacks, and gives it its default value in an older file.
+pub(crate) fn decode_since_version_7<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    if DECODED_VERSION.get() < 7 { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
 /// Returns the format of the value that this thread is decoding.

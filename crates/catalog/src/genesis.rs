@@ -46,6 +46,8 @@ impl CatalogSnapshot {
             recovery: Default::default(),
             replicated: Default::default(),
             write_numbers: Default::default(),
+            lost_commits: Default::default(),
+            refill_versions: BTreeMap::new(),
             retired_nodes: no_nodes,
             next_table_id: TableId(1),
             access: AccessControl::default(),

@@ -7,12 +7,13 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use cutwise_runtime::encode_message;
 use cutwise_transport::{Class, ClusterIdentity, Mesh, Service, TopologyUpdate};
-use cutwise_types::{Error, NodeId, NodeSet, TableSchema};
+use cutwise_types::{Error, NodeId, NodeSet};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::discarded_state::DiscardedState;
 use crate::transfer::MAX_CONTROL_MESSAGE_BYTES;
 use crate::{CatalogChange, CatalogSnapshot, SeedRecord};
 
@@ -56,8 +57,8 @@ pub(crate) struct History {
     pub is_voting: AtomicBool,
     /// The last time at which this node had a reason not to found a cluster.
     pub founding_delay_start: Mutex<Instant>,
-    /// The tables of this node's earlier snapshots that a recovery has discarded.
-    pub lost_tables: watch::Sender<Vec<Arc<TableSchema>>>,
+    /// What this node's earlier snapshots had, and a recovery has discarded.
+    pub discarded_state: watch::Sender<DiscardedState>,
     genesis: CatalogSnapshot,
     snapshot: watch::Sender<Arc<CatalogSnapshot>>,
     /// Invariant: the last change produced `snapshot`, which changes only under this lock.
@@ -81,7 +82,7 @@ impl History {
             mesh,
             is_voting: AtomicBool::new(false),
             founding_delay_start: Mutex::new(Instant::now()),
-            lost_tables: watch::Sender::default(),
+            discarded_state: watch::Sender::default(),
             snapshot: watch::Sender::new(Arc::new(genesis.clone())),
             genesis,
             recent_changes: Mutex::default(),
@@ -186,8 +187,10 @@ impl History {
                 return;
             }
             if self.is_established() {
-                self.lost_tables
-                    .send_modify(|tables| tables.extend(snapshot.list_lost_tables(&current)));
+                self.discarded_state.send_modify(|state| {
+                    state.tables.extend(snapshot.list_lost_tables(&current));
+                    state.reports.extend(snapshot.find_lost_outcomes(&current));
+                });
             }
             recent_changes.clear();
             self.publish_snapshot(snapshot.clone());

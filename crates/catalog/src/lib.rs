@@ -9,6 +9,7 @@ mod catalog;
 mod change;
 mod confirmation;
 mod consensus;
+mod discarded_state;
 mod distributed_writes;
 mod dropped_tables;
 #[cfg(test)]
@@ -21,8 +22,9 @@ mod history;
 mod identity;
 mod interruptions;
 mod lost_changes;
-mod lost_tables;
+mod lost_commits;
 mod name_locks;
+mod number_ranges;
 mod placement;
 mod recovery_state;
 mod replicated;
@@ -45,7 +47,9 @@ pub use identity::{
     check_adoption, has_unverified_joins, load_identity, load_stored_catalog,
     load_stored_cluster_id,
 };
+pub use lost_commits::{LostCommitChange, LostCommits, OutcomeReport};
 pub use name_locks::{DroppedName, NameLocks};
+pub use number_ranges::NumberRanges;
 pub use placement::MAX_CANDIDATE_COUNT;
 pub use recovery_state::{Handover, RecoveryChange, RecoveryState};
 pub use replicated::{

@@ -4,6 +4,7 @@
 //! the flood has kept, and then skip the versions, table ids and columns that a lost disk may have used.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_types::{ColumnSchema, DataType, NodeId, TableId, TableSchema};
@@ -16,18 +17,19 @@ const TABLE_ID_MARGIN: u32 = 256;
 const COLUMN_MARGIN: usize = 32;
 
 impl CatalogSnapshot {
-    pub(crate) fn skip_lost_changes(&mut self, flooded: Option<&Self>) {
+    /// Returns the skipped write numbers, or `None` if `flooded` is not newer.
+    pub(crate) fn skip_lost_changes(&mut self, flooded: Option<&Self>) -> Option<Range<u64>> {
         if let Some(flooded) = flooded {
             if flooded.version <= self.version {
-                return;
+                return None;
             }
             *self = flooded.clone();
         }
         self.version += VERSION_MARGIN;
-        self.write_numbers.skip_lost_numbers();
         let first_id = self.next_table_id;
         self.next_table_id.0 += TABLE_ID_MARGIN;
         self.recovery.skipped_table_ids.push(first_id..self.next_table_id);
+        Some(self.write_numbers.skip_lost_numbers())
     }
 
     /// Returns the change after which no added column reads the stored values of a lost one.

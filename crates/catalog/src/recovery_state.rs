@@ -143,6 +143,13 @@ impl CatalogSnapshot {
 
     /// Lists the homes whose rows are read with a warning.
     pub fn list_incomplete_homes(&self) -> NodeSet {
+        let homes =
+            self.lost_commits.list_waiting_homes().union(&self.lost_commits.incomplete_homes);
+        homes.union(&self.list_unacknowledged_losses())
+    }
+
+    /// Lists the homes whose logs may lack entries, and whose warnings no operator has ended.
+    pub fn list_unacknowledged_losses(&self) -> NodeSet {
         let losses = self.recovery.possible_losses.iter();
         losses.filter(|(_, loss)| !loss.is_acknowledged).map(|(&home, _)| home).collect()
     }

@@ -64,6 +64,11 @@ pub struct CatalogSnapshot {
     pub restore_points: BTreeMap<String, crate::RestorePoint>,
     #[serde(deserialize_with = "crate::file::decode_since_version_6")]
     pub write_numbers: crate::WriteNumbers,
+    #[serde(deserialize_with = "crate::file::decode_since_version_7")]
+    pub lost_commits: crate::LostCommits,
+    /// The catalog version that committed the last [refill](crate::CatalogChange::Refill) of each table.
+    #[serde(deserialize_with = "crate::file::decode_since_version_7")]
+    pub refill_versions: BTreeMap<TableId, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

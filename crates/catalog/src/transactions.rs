@@ -49,7 +49,8 @@ pub enum TransactionStep {
     /// Reserves the marker table, and so leaves the outcome to the coordinator's log.
     Delegate,
     Commit,
-    /// Has no effect unless `is_delegated` agrees with the transaction's state.
+    /// Has no effect unless `is_delegated` agrees with the transaction's state, nor if the voters may
+    /// have lost its outcome.
     Abort {
         is_delegated: bool,
     },
@@ -154,12 +155,13 @@ impl CatalogSnapshot {
                 )?;
                 self.next_table_id = next_id;
                 if let Some(write) = prepared.distributed_write {
-                    self.write_numbers.record_commit(write.number);
+                    self.record_commit(write.number);
                 }
             }
             TransactionStep::Distribute { tables, new_table_homes, has_priority } => {
                 self.distribute_transaction(id, tables, new_table_homes, *has_priority)?
             }
+            TransactionStep::Abort { .. } if self.is_outcome_unknown(id) => {}
             TransactionStep::Abort { is_delegated } => {
                 self.prepared_transactions.retain(|&other_id, prepared| {
                     other_id != id || prepared.marker_table.is_some() != *is_delegated

@@ -106,6 +106,7 @@ async fn resolve_transaction(
 ) -> Result<()> {
     let state = node.committing_transactions.borrow().get(&id).copied();
     let is_committed = match state {
+        _ if catalog.is_outcome_unknown(id) => None,
         _ if prepared.coordinator != node.get_id() => {
             find_remote_outcome(node, catalog, prepared).await?
         }
@@ -138,7 +139,12 @@ async fn find_remote_outcome(
     let home = prepared.coordinator;
     Ok(match prepared.marker_table {
         _ if node.mesh.is_reachable(home) => None,
-        None => catalog.voters.contains(node.get_id()).then_some(false),
+        None if !catalog.voters.contains(node.get_id()) => None,
+        // A former leader would keep the abort in its log, ahead of the repair of a later recovery.
+        None if prepared.distributed_write.is_some() => {
+            node.catalog.refresh().await.map(|_| Some(false))?
+        }
+        None => Some(false),
         Some(table) if catalog.get_candidates(home).contains(&node.get_id()) => {
             let pin = node.store.pin(home, &[table], None).await?;
             let has_marker = pin.snapshots[&table].count_live_rows() > 0;

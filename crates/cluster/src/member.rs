@@ -19,6 +19,7 @@ use crate::membership::{
     JoinState, cancel_abandoned_removals, refresh_initial_catalog, serve_membership_requests,
     verify_upgraded_joins,
 };
+use crate::possible_losses::record_waiting_homes;
 use crate::replica_controller::run_replica_controller;
 
 /// Returns the microseconds since 1970-01-01 UTC. No protocol depends on it: it serves `now()`, row
@@ -80,6 +81,7 @@ impl Member {
         node.spawn_task(release_dropped_names(node.clone()));
         node.spawn_task(inspect_dropped_fragments(node.clone()));
         node.spawn_task(restore_freed_tables(node.clone()));
+        node.spawn_task(record_waiting_homes(node.clone()));
         node.spawn_task(serve_catalog_barriers(node.clone()));
         node.spawn_task(resolve_abandoned_transactions(node.clone()));
         node

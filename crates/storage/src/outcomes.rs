@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use cutwise_runtime::{PlantedFault, is_fault_planted, run_compute};
 use cutwise_segment::TableSnapshot;
-use cutwise_types::{Batch, Error, NodeId, Result, TableId};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, TableId};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use crate::Store;
 use crate::context::{Context, create_refusal};
 use crate::fragment::Fragment;
 use crate::fragment::entry::Change;
@@ -26,21 +27,35 @@ use crate::write::lock_when_writable;
 /// How long one attempt to read or write waits for an outcome. It is below every fence lease.
 const DECISION_TIMEOUT: Duration = Duration::from_millis(1500);
 
+pub(crate) const LOST_OUTCOME_HINT: &str = "was lost in a recovery, see `cutwise status`";
+
 /// What one catalog version knows of the writes to several homes, which have consecutive numbers.
 #[derive(Clone, Debug, Default)]
 pub struct WriteOutcomes {
     pub next_number: u64,
     pub undecided_numbers: BTreeSet<u64>,
+    /// Ascending. The catalog's voters may have lost the outcomes of these writes.
+    pub unknown_ranges: Arc<Vec<Range<u64>>>,
     /// Ascending. The other numbers below `next_number` are those of aborted writes.
     pub committed_ranges: Arc<Vec<Range<u64>>>,
+    /// The homes that are known to wait for one of `unknown_ranges`.
+    pub waiting_homes: NodeSet,
+    /// Whether this node has stored the version. It can then report each outcome that it logs.
+    pub is_stored: bool,
+}
+
+fn contains_number(ranges: &[Range<u64>], number: u64) -> bool {
+    let index = ranges.partition_point(|range| range.end <= number);
+    ranges.get(index).is_some_and(|range| range.start <= number)
 }
 
 impl WriteOutcomes {
     /// Returns whether the write is committed, or `None` if this version does not know that yet.
     pub(crate) fn find_outcome(&self, number: u64) -> Option<bool> {
-        let index = self.committed_ranges.partition_point(|range| range.end <= number);
-        (number < self.next_number && !self.undecided_numbers.contains(&number))
-            .then(|| self.committed_ranges.get(index).is_some_and(|range| range.start <= number))
+        let is_open = number >= self.next_number
+            || self.undecided_numbers.contains(&number)
+            || contains_number(&self.unknown_ranges, number);
+        (!is_open).then(|| contains_number(&self.committed_ranges, number))
     }
 
     /// Resolves the decided intents on `tables` in a clone of `fragment`.
@@ -112,10 +127,23 @@ pub(crate) async fn create_key_snapshot(
 }
 
 pub(crate) fn create_undecided_error(context: &Context, home: NodeId) -> Error {
+    let is_lost = context.get_configuration().write_outcomes.waiting_homes.contains(home);
     create_refusal(format!(
-        "node {} has prepared a write to several homes, and its outcome is not known yet",
-        context.format_names([home])
+        "node {} has prepared a write to several homes, and its outcome {}",
+        context.format_names([home]),
+        if is_lost { LOST_OUTCOME_HINT } else { "is not known yet" }
     ))
+}
+
+impl Store {
+    /// Lists the home and the write number of each intent in this node's copies.
+    pub fn list_intents(&self) -> Vec<(NodeId, u64)> {
+        let mut intents = Vec::new();
+        for (&home, copy) in self.shared.copies.lock().clone().iter() {
+            intents.extend(copy.read_state().fragment.intents.iter().map(|it| (home, it.number)));
+        }
+        intents
+    }
 }
 
 /// Waits briefly until the outcome of each intent on `tables` is known, and returns whether it is.
@@ -148,7 +176,8 @@ pub(crate) async fn log_outcomes(
     let find_resolution = |state: &CopyState| {
         state.fragment.intents.iter().find_map(|intent| {
             let number = intent.number;
-            let is_committed = context.get_configuration().write_outcomes.find_outcome(number)?;
+            let outcomes = &context.get_configuration().write_outcomes;
+            let is_committed = outcomes.find_outcome(number).filter(|_| outcomes.is_stored)?;
             let is_logged = state.pending.iter().any(|pending| pending.entry.resolves(number));
             (!is_logged && check_writable(&context, state).is_ok())
                 .then_some(Change::Resolve { number, is_committed })
@@ -172,14 +201,16 @@ mod tests {
     #[test]
     fn a_number_is_aborted_only_if_it_was_assigned_and_has_ended() {
         let outcomes = WriteOutcomes {
-            next_number: 7,
+            next_number: 9,
+            unknown_ranges: Arc::new(Vec::from_iter(std::iter::once(7..8))),
             undecided_numbers: [3].into(),
             committed_ranges: Arc::new(vec![0..2, 4..6]),
+            ..WriteOutcomes::default()
         };
         let (commit, abort) = (Some(true), Some(false));
         assert_eq!(
-            [0, 1, 2, 3, 4, 5, 6, 7].map(|number| outcomes.find_outcome(number)),
-            [commit, commit, abort, None, commit, commit, abort, None]
+            [0, 1, 2, 3, 4, 5, 6, 7, 8, 9].map(|number| outcomes.find_outcome(number)),
+            [commit, commit, abort, None, commit, commit, abort, None, abort, None]
         );
     }
 }

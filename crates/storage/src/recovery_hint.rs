@@ -3,6 +3,7 @@
 use cutwise_types::{NodeId, NodeSet};
 
 use crate::context::Context;
+use crate::outcomes::LOST_OUTCOME_HINT;
 
 const MAX_NAMED_NODE_COUNT: usize = 16;
 
@@ -17,7 +18,13 @@ pub(crate) fn describe_joining_home(context: &Context, home: NodeId) -> String {
 /// Returns the clauses to append to a refusal of the fragments of `homes`.
 pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String {
     let mut command_hint = format_command_hint(context, homes);
-    if !context.get_configuration().write_outcomes.undecided_numbers.is_empty() {
+    let outcomes = &context.get_configuration().write_outcomes;
+    if !outcomes.waiting_homes.intersection(homes).is_empty() {
+        command_hint.insert_str(
+            0,
+            &format!("; the outcome of a write to several homes {LOST_OUTCOME_HINT}"),
+        );
+    } else if !outcomes.undecided_numbers.is_empty() {
         command_hint
             .insert_str(0, "; the outcome of a write to several homes is not known here yet");
     }

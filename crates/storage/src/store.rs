@@ -52,7 +52,7 @@ const MAX_PIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Store {
-    shared: Arc<SharedStore>,
+    pub(crate) shared: Arc<SharedStore>,
 }
 
 pub(crate) struct SharedStore {

@@ -81,6 +81,11 @@ impl ConsensusClient {
         self.call_leader(request, timeout, is_large).await
     }
 
+    /// Commits a small `proposal` that several nodes may send. It is applied once.
+    pub(super) async fn commit_proposal(&self, proposal: Proposal) -> Outcome {
+        self.call_leader(Request::Propose(proposal), PROPOSAL_TIMEOUT, false).await
+    }
+
     /// Returns a generous time for the copies of `change` that the voters need, or that the flood
     /// sends from link to link.
     pub fn estimate_replication_time(&self, change: &CatalogChange) -> Duration {

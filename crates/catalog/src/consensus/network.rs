@@ -42,6 +42,8 @@ pub(super) enum Request {
         min_terms: TermsByVoter,
     },
     Propose(Proposal),
+    /// Gives the receiver a proposal that must precede any other, in case that it leads.
+    AddRepair(Proposal),
     ReadVersion,
     /// Applies to the receiver's current recovery only. Returns whether the receiver accepts it, which
     /// one without a stored state does only if `is_forced`.

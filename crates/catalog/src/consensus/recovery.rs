@@ -29,10 +29,10 @@ use tokio::time::{Instant, sleep};
 use super::min_terms::{MinTerms, TermsByVoter, merge_terms};
 use super::network::{Request, VOTER_CALL_TIMEOUT, call_voter};
 use super::store::{LogId, RaftLog, Vote, VoterState};
-use crate::CatalogChange;
 use crate::file::CatalogFile;
 use crate::genesis::GENESIS_VERSION;
 use crate::history::History;
+use crate::{CatalogChange, LostCommitChange};
 
 const FIRST_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -48,6 +48,13 @@ pub(super) struct LostNodes {
     pub declared: NodeSet,
     /// Those whose declaration accepts the loss of committed changes.
     pub forced: NodeSet,
+}
+
+/// The changes that a voter proposes if it may lack committed ones.
+#[derive(Default)]
+pub(super) struct Repairs {
+    pub skip: Option<LostCommitChange>,
+    pub column_reservation: Option<CatalogChange>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -155,7 +162,7 @@ pub(super) async fn recover_state(
     file: &CatalogFile,
     min_terms: &MinTerms,
     lost_nodes: &Mutex<LostNodes>,
-) -> Result<(VoterState, Vec<CatalogChange>)> {
+) -> Result<(VoterState, Repairs)> {
     let start_time = Instant::now();
     let mut state = StoredState::read(file, min_terms, &TermsByVoter::new(), true).await?;
     // The voters that have answered, or whose terms the next request refuses.
@@ -205,13 +212,14 @@ pub(super) async fn recover_state(
         if has_enough_replies && !needs_force {
             let silent_voters = state.list_other_voters(history).difference(&covered_voters);
             if silent_voters.is_empty() {
-                let mut repairs = Vec::new();
-                if voter_sets.iter().any(|voters| !has_half(voters) || has_too_few_logs(voters)) {
-                    repairs.push(CatalogChange::SkipLostChanges(None));
+                let mut repairs = Repairs::default();
+                let may_lack_commits = voter_sets.iter().any(has_too_few_logs);
+                if may_lack_commits || !voter_sets.iter().all(has_half) {
+                    repairs.skip =
+                        Some(LostCommitChange::SkipChanges { flooded: None, may_lack_commits });
                 }
-                if voter_sets.iter().any(has_too_few_logs) {
-                    repairs.push(history.get_snapshot().plan_column_reservation().apply_to(node));
-                }
+                repairs.column_reservation = may_lack_commits
+                    .then(|| history.get_snapshot().plan_column_reservation().apply_to(node));
                 break repairs;
             }
             if start_time.elapsed() >= FIRST_CALL_TIMEOUT {

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Message, Service};
 use cutwise_types::{Error, NodeId, NodeSet, Result};
+use futures::future::join_all;
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{SnapshotResponse, StreamAppendError, VoteResponse};
@@ -22,7 +23,7 @@ use super::client::{ConsensusClient, LeaderReply};
 use super::leaderless_read::LogReport;
 use super::min_terms::MinTerms;
 use super::network::{
-    AppendReply, Request, VOTER_CALL_TIMEOUT, VoterNetwork, compute_voter_round_trip,
+    AppendReply, Request, VOTER_CALL_TIMEOUT, VoterNetwork, call_voter, compute_voter_round_trip,
 };
 use super::recovery::{LostNodes, StoredState, recover_state};
 use super::state_machine::StateMachine;
@@ -31,7 +32,7 @@ use super::{Outcome, Proposal, ProposalId, Raft};
 use crate::file::CatalogFile;
 use crate::history::History;
 use crate::transfer::TransferServer;
-use crate::{CatalogChange, CatalogSnapshot};
+use crate::{CatalogChange, CatalogSnapshot, LostCommitChange};
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
@@ -50,6 +51,9 @@ struct Voter {
     transfers: TransferServer,
     /// The nodes that an operator has declared lost since the last recovery began.
     lost_nodes: Mutex<LostNodes>,
+    /// The proposals that record a loss of changes, until they are committed. Any other might abort
+    /// a write that those changes have committed, so a leader appends these first.
+    repairs: Mutex<Vec<Proposal>>,
     /// `None` until recovery has finished.
     raft: Mutex<Option<(Raft, VoterStore)>>,
 }
@@ -82,6 +86,7 @@ pub(crate) async fn run_consensus(
         file,
         min_terms,
         lost_nodes: Mutex::default(),
+        repairs: Mutex::default(),
         raft: Mutex::new(None),
     };
     futures::future::join(voter.serve_requests(), voter.supervise_raft()).await;
@@ -152,6 +157,9 @@ impl Voter {
         *self.lost_nodes.lock() = LostNodes::default();
         let (state, mut repairs) =
             recover_state(history, &self.file, &self.min_terms, &self.lost_nodes).await?;
+        if let Some(change) = repairs.skip {
+            self.announce_repair(change.into()).await;
+        }
         let is_new_cluster = state.vote.is_none();
         self.file.write_value(|| &state).await?;
         let store = VoterStore::new(state, self.file.clone());
@@ -179,10 +187,12 @@ impl Voter {
             if store.state.lock().log.has_other_genesis(fingerprint) {
                 return Err(Error::internal("the cluster has another initial topology or schema"));
             }
-            while let Some(repair) = repairs.first()
-                && self.client.commit_change(repair.clone()).await.is_ok()
+            let commit = |repair| async { self.client.commit_proposal(repair).await.is_ok() };
+            if self.commit_repairs(commit).await
+                && let Some(change) = repairs.column_reservation.clone()
+                && self.client.commit_change(change).await.is_ok()
             {
-                repairs.remove(0);
+                repairs.column_reservation = None;
             }
             let update = async {
                 self.update_membership(&raft).await?;
@@ -196,6 +206,33 @@ impl Voter {
             let change = history.wait_for_snapshot(|snapshot| snapshot.voters != voters);
             let _ = timeout(SUPERVISION_INTERVAL, change).await;
         }
+    }
+
+    /// Precedes this voter's first vote, and so each majority that lacks the lost changes.
+    async fn announce_repair(&self, change: CatalogChange) {
+        let (mesh, voters) = (&self.history.mesh, self.history.list_reachable_voters());
+        let repair = Proposal { id: self.client.create_proposal_id(), change };
+        self.repairs.lock().push(repair.clone());
+        let request = Request::AddRepair(repair);
+        let others = voters.iter().filter(|&voter| voter != mesh.get_node());
+        join_all(others.map(|voter| call_voter::<bool>(mesh, voter, &request, VOTER_CALL_TIMEOUT)))
+            .await;
+    }
+
+    /// Returns whether `commit` has succeeded for each repair.
+    async fn commit_repairs<F: Future<Output = bool>>(
+        &self,
+        commit: impl Fn(Proposal) -> F,
+    ) -> bool {
+        let repairs = self.repairs.lock().clone();
+        for repair in repairs {
+            let id = repair.id;
+            if !commit(repair).await {
+                return false;
+            }
+            self.repairs.lock().retain(|other| other.id != id);
+        }
+        true
     }
 
     fn list_voters(&self) -> BTreeSet<u16> {
@@ -317,6 +354,10 @@ impl Voter {
                 lost_nodes.forced.extend(nodes.iter().filter(|_| is_forced));
                 Some(encode_message(&is_accepted))
             }
+            Request::AddRepair(repair) => {
+                self.repairs.lock().push(repair);
+                Some(encode_message(&true))
+            }
             Request::InspectLog { node } => {
                 let log = store?.state.lock().log.clone();
                 Some(encode_message(&LogReport::new(
@@ -344,11 +385,15 @@ impl Voter {
                     return Some(encode_message(&LeaderReply::Done(outcome)));
                 }
                 if log.replay_catalogs().last()?.version < flooded.version {
-                    let change = CatalogChange::SkipLostChanges(Some(flooded));
+                    let (flooded, may_lack_commits) = (Some(flooded), true);
+                    let change = LostCommitChange::SkipChanges { flooded, may_lack_commits }.into();
                     let adoption = Proposal { id: self.client.create_proposal_id(), change };
                     raft.as_ref()?.client_write(adoption).await.ok()?;
                 }
-                let outcome = raft?.client_write(proposal).await.map(|response| response.data);
+                let raft = &raft?;
+                let commit = |repair| async move { raft.client_write(repair).await.is_ok() };
+                self.commit_repairs(commit).await.then_some(())?;
+                let outcome = raft.client_write(proposal).await.map(|response| response.data);
                 Some(encode_message(&outcome.map_or(LeaderReply::Interrupted, LeaderReply::Done)))
             }
             Request::ReadVersion => {

@@ -57,7 +57,10 @@ pub fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfiguratio
             undecided_numbers: (catalog.iterate_distributed_writes())
                 .map(|(_, write)| write.number)
                 .collect(),
-            committed_ranges: catalog.write_numbers.committed_ranges.clone(),
+            unknown_ranges: catalog.lost_commits.unknown_numbers.0.clone(),
+            committed_ranges: catalog.write_numbers.committed.0.clone(),
+            waiting_homes: catalog.lost_commits.list_waiting_homes(),
+            is_stored: false,
         },
     }
 }
@@ -112,13 +115,15 @@ async fn configure_store(
             (home, SealState { version, position: seal.position, are_reads_revoked })
         });
         let was_readable = catalog.recovery.initialized_homes.contains(node.get_id());
+        let mut configuration = build_store_configuration(&catalog);
+        configuration.write_outcomes.is_stored = catalog.version <= stored_version;
         node.store.set_configuration(StoreConfiguration {
             was_readable: (was_readable || is_start_confirmed).then_some(was_readable),
             is_synchronized: true,
             quorum_read,
             is_in_every_quorum: catalog.voters.len() <= 2 && catalog.voters.contains(node.get_id()),
             seals: seals.collect(),
-            ..build_store_configuration(&catalog)
+            ..configuration
         });
         let change = tokio::select! {
             biased;

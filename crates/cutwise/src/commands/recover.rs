@@ -17,7 +17,7 @@ pub struct Arguments {
     /// Proceed even if acknowledged writes may be missing afterwards. Answers then warn of that.
     #[arg(long)]
     force: bool,
-    /// End the warnings about the rows of these nodes that follow a recovery with --force.
+    /// End the warnings about the rows of these nodes or replicated tables that follow a recovery with --force.
     #[arg(long = "acknowledge-loss", value_name = "NODE,...", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["lost_nodes", "force"])]
     acknowledged_nodes: Vec<String>,

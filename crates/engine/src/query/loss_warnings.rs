@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::future::pending;
 
 use cutwise_algebra::Plan;
-use cutwise_types::NodeSet;
+use cutwise_types::{NodeSet, TableId};
 
 use crate::{Node, Session};
 
@@ -29,15 +29,24 @@ impl Session {
     pub(crate) fn add_loss_warning(&mut self, homes: &NodeSet, tracked_homes: &NodeSet) {
         let catalog = self.node.catalog.get_snapshot();
         let homes = catalog.list_incomplete_homes().union(tracked_homes).intersection(homes);
-        if homes.is_empty() {
-            return;
-        }
         let names: Vec<_> = homes.iter().map(|home| catalog.topology.get_name(home)).collect();
+        self.warn_of_lost_writes(&names);
+    }
+
+    /// Warns of those of `tables` that are replicated, and whose writes the voters may have lost.
+    pub(crate) fn add_table_loss_warning(&mut self, tables: &[TableId]) {
+        let catalog = self.node.catalog.get_snapshot();
+        let ids = catalog.lost_commits.incomplete_tables.iter().filter(|id| tables.contains(id));
+        let names = Vec::from_iter(ids.filter_map(|&id| Some(&*catalog.get_table_by_id(id)?.name)));
+        self.warn_of_lost_writes(&names);
+    }
+
+    fn warn_of_lost_writes(&mut self, names: &[&str]) {
         let warning = format!(
             "the rows of {} may lack acknowledged writes since a forced recovery; see `cutwise status`",
             names.join(", ")
         );
-        if !self.warnings.contains(&warning) {
+        if !names.is_empty() && !self.warnings.contains(&warning) {
             self.warnings.push(warning);
         }
     }

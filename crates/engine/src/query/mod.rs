@@ -146,6 +146,7 @@ impl Session {
         if records_reads {
             self.record_revisions(&tables).await?;
         }
+        self.add_table_loss_warning(&tables);
         let homes = list_scanned_homes(&plan);
         let mut incomplete_homes = NodeSet::new();
         self.add_loss_warning(&homes, &incomplete_homes);

@@ -59,6 +59,7 @@ impl Session {
                 self.transaction.read_revisions.entry(table).or_insert(content.version.revision);
                 snapshots.insert(table, TableSnapshot::clone(&content.snapshot));
             }
+            self.add_table_loss_warning(tables);
             return Ok(snapshots);
         }
     }

@@ -2,6 +2,7 @@
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::CatalogRelation;
+use cutwise_types::NodeSet;
 
 use super::TableBuilder;
 use super::operations::join_names;
@@ -47,8 +48,40 @@ fn advise_on_outage(node: &Node, catalog: &CatalogSnapshot) -> Option<Advice> {
     })
 }
 
+fn advise_on_lost_commits(catalog: &CatalogSnapshot) -> Vec<Advice> {
+    let (lost_commits, topology) = (&catalog.lost_commits, &catalog.topology);
+    let format_homes =
+        |homes: &NodeSet| join_names(topology, homes.intersection(&topology.list_nodes()).iter());
+    let tables =
+        lost_commits.incomplete_tables.iter().filter_map(|&id| catalog.get_table_by_id(id));
+    let items = [
+        (
+            format_homes(&lost_commits.list_waiting_homes()),
+            "A recovery may have discarded the commit of a write to several homes, so its tables are \
+             refused on the homes that have prepared it. Start the lost nodes with their data \
+             directories. If those are gone, or do not know the outcome, abort the write with:",
+        ),
+        (
+            format_homes(&lost_commits.incomplete_homes),
+            "Since a recovery, a write to several homes may be missing on some or all of them. Check \
+             the last such writes before it, and then end the warnings with:",
+        ),
+        (
+            Vec::from_iter(tables.map(|table| table.name.as_str())).join(","),
+            "A recovery may have discarded writes to replicated tables. Check their rows, and then end \
+             the warnings with:",
+        ),
+    ];
+    let create_advice = |(names, text): (String, &str)| Advice {
+        text: text.to_owned(),
+        command: Some(format!("cutwise recover --acknowledge-loss {names}")),
+    };
+    items.into_iter().filter(|(names, _)| !names.is_empty()).map(create_advice).collect()
+}
+
 fn advise_on_losses(catalog: &CatalogSnapshot) -> Vec<Advice> {
-    let (mut items, incomplete_homes) = (Vec::new(), catalog.list_incomplete_homes());
+    let (mut items, incomplete_homes) =
+        (advise_on_lost_commits(catalog), catalog.list_unacknowledged_losses());
     // The tables of a removed home remain.
     for home in (0..catalog.topology.get_index_count() as u16).map(cutwise_types::NodeId) {
         let (name, tables) = (catalog.topology.get_name(home), catalog.list_diverged_tables(home));

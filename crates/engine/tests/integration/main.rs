@@ -38,6 +38,7 @@ mod large_catalogs;
 mod large_writes;
 mod live_inference;
 mod lookups;
+mod lost_commits;
 mod lost_tables;
 mod membership;
 mod misestimates;
