@@ -73,6 +73,9 @@ impl Session {
         if self.transaction.retry_locks.is_some() {
             self.claim_priority(tables.iter().map(|table| table.id).collect()).await?;
         }
+        if !matches!(kind, ChangeKind::Update) {
+            self.begin_refills(&modifications).await;
+        }
         let returning = modifications[0].returning.take();
         let plans = modifications.into_iter().map(|each| self.append_home_column(each)).collect();
         let rows = self.place_source(combine_plans(plans)).await?;

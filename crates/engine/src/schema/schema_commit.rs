@@ -36,6 +36,8 @@ const BACKOFF_DIVISOR: u32 = 20;
 impl Session {
     pub(crate) async fn commit_schema_changes(&mut self, progress: &mut Progress) -> Result<()> {
         self.check_read_definitions()?;
+        let writes = &mut self.transaction.writes;
+        writes.ddl.changes.extend(writes.list_refills());
         let mut registration = CommitRegistration::new(&self.node);
         let id = registration.id;
         let buffered_writes = self.transaction.writes.tables.clone();
@@ -145,6 +147,9 @@ impl Session {
             };
             let catalog = self.node.catalog.refresh().await?;
             self.replay_ddl()?;
+            // The end of no prepared transaction would undo a committed refill.
+            catalog
+                .preview_change(&CatalogChange::Batch(self.transaction.writes.list_refills()))?;
             if catalog.apply_change(&build_change(&self.transaction.writes.ddl)).is_err() {
                 let blockers = &catalog.prepared_transactions;
                 if blockers.is_empty() {

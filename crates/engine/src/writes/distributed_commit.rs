@@ -38,7 +38,9 @@ impl Session {
     pub(crate) fn is_distributed(&self) -> bool {
         let writes = &self.transaction.writes;
         let has_own_changes = writes.catalog.is_some() || !self.list_own_tables().is_empty();
+        let is_refill = writes.ddl.changes.is_empty() && !writes.list_refills().is_empty();
         self.transaction.registration.is_some()
+            || is_refill
             || writes.routed_tables.len() + usize::from(has_own_changes) > 1
     }
 
@@ -121,8 +123,9 @@ impl Session {
     async fn number_write(&mut self, tables: BTreeSet<TableId>, has_priority: bool) -> Result<u64> {
         let id = self.transaction.registration.insert(CommitRegistration::new(&self.node)).id;
         let (coordinator, locks) = (self.node.get_id(), NameLocks::default());
+        let changes = self.transaction.writes.list_refills();
         let preparation = TransactionStep::Prepare {
-            transaction: SchemaTransaction::default(),
+            transaction: SchemaTransaction { changes, ..SchemaTransaction::default() },
             coordinator,
             locks,
         };

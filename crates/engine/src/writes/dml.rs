@@ -13,6 +13,7 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use roaring::RoaringTreemap;
 
+use super::refills::find_unfiltered_scan;
 use crate::routing::{ChangeKind, Operation, encode_rows};
 use crate::schema::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::session::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
@@ -28,6 +29,7 @@ const MAX_ROUTED_ROW_COUNT: usize = 4096;
 impl Session {
     pub(crate) async fn execute_insert(&mut self, insert: Insert) -> Result<StatementResult> {
         let Insert { table, source, home: target, default_times, on_conflict, returning } = insert;
+        self.transaction.writes.record_insertion(table.id);
         let earlier_rows = self.find_earlier_rows(&table, target, &default_times).await;
         if target == InsertHome::Connected
             && earlier_rows.is_empty()
@@ -170,7 +172,13 @@ impl Session {
         &mut self,
         mut deletes: Vec<Modification>,
     ) -> Result<StatementResult> {
-        if !deletes.iter().all(|delete| self.is_local_plan(&delete.plan)) {
+        // The only home of a table orders its replacements, also those of its own clients.
+        if let [Modification { homes: ModifiedHomes::One(home), .. }] = deletes[..]
+            && home != self.node.get_id()
+            && !self.statement.is_whole_transaction
+        {
+            Box::pin(self.execute_modification(deletes.remove(0), false)).await?;
+        } else if !deletes.iter().all(|delete| self.is_local_plan(&delete.plan)) {
             let is_stored =
                 |delete: &mut Modification| delete.table.id < FIRST_PROVISIONAL_TABLE_ID;
             let stored_deletes = deletes.extract_if(.., is_stored).collect();
@@ -202,6 +210,7 @@ impl Session {
     /// Adds rows to the `COPY` that [`Outcome::CopyIn`](crate::Outcome::CopyIn) began. `batch` has
     /// the columns `copy.column_indexes`.
     pub async fn copy_rows(&mut self, copy: &CopyIn, batch: Batch) -> Result<()> {
+        self.transaction.writes.record_insertion(copy.table.id);
         let build_column =
             |(index, default)| match copy.column_indexes.iter().position(|&given| given == index) {
                 Some(position) => batch.columns[position].clone(),
@@ -344,13 +353,10 @@ impl Session {
     /// `deletion` may begin one, waits until its snapshot will have every earlier write, and returns
     /// the number of earlier replacements.
     async fn begin_replacement(&mut self, deletion: &Modification) -> Result<Option<u64>> {
-        let (table, mut source) = (deletion.table.id, &deletion.plan);
-        while let Plan::Project { input, .. } = source {
-            source = input;
-        }
+        let table = deletion.table.id;
         if self.statement.is_whole_transaction
             || table >= FIRST_PROVISIONAL_TABLE_ID
-            || !matches!(source, Plan::Scan(_))
+            || find_unfiltered_scan(deletion).is_none()
         {
             return Ok(None);
         }

@@ -32,6 +32,8 @@ pub struct WriteSet {
     pub tables: BTreeMap<TableId, Arc<TableWrites>>,
     /// The tables that have writes on each other home.
     pub routed_tables: BTreeMap<NodeId, BTreeSet<TableId>>,
+    /// The tables whose rows on all homes one statement has deleted.
+    pub emptied_tables: BTreeMap<TableId, super::refills::EmptiedTable>,
     pub dropped_temporary_tables: BTreeSet<TableId>,
 }
 

@@ -444,3 +444,44 @@ async fn new_table_has_all_its_rows_or_does_not_exist() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_one_of_two_concurrent_refills_of_an_empty_table_commits() {
+    let on_one_home = "INSERT INTO counters (cutwise_node, id) VALUES ('s002', 7)";
+    let other_ids = FILL.replace("(1, 3)", "(4, 6)");
+    for (deletion, insertion, row_count) in [
+        ("TRUNCATE counters", other_ids.as_str(), 12),
+        ("DELETE FROM counters", &other_ids, 12),
+        ("TRUNCATE counters", on_one_home, 1),
+        ("TRUNCATE counters", "INSERT INTO counters VALUES (7)", 1),
+        ("TRUNCATE counters", "CREATE TABLE log (id INTEGER); INSERT INTO counters VALUES (7)", 1),
+    ] {
+        let refill = format!("BEGIN; {deletion}; {insertion} => INSERT 0 {row_count}");
+        for (winner, loser, expected) in [(0, 3, 12), (3, 0, row_count)] {
+            check_on_new_cluster(&format!(
+                "0: BEGIN; {deletion}; {FILL} => INSERT 0 12
+                 3: {refill}
+                 {winner}: COMMIT => COMMIT
+                 {loser}: COMMIT => 40001 replaced the rows
+                 1: SELECT count(*) FROM counters => [{expected}]
+                 {loser}: {deletion}; {FILL} => INSERT 0 12
+                 {winner}: {deletion}; {other_ids} => INSERT 0 12
+                 1: SELECT count(*), min(id) FROM counters => [12|4]"
+            ))
+            .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refills_of_a_pinned_table_conflict_from_any_node_and_a_rolled_back_one_does_not() {
+    check_on_new_cluster(&format!(
+        "0: BEGIN; TRUNCATE regions; INSERT INTO regions (cutwise_node, name) VALUES ('s001', 'a') => INSERT 0 1
+         1: BEGIN; TRUNCATE regions; INSERT INTO regions VALUES ('b'); COMMIT => COMMIT
+         0: COMMIT => 40001 replaced the rows
+         0: BEGIN; SAVEPOINT first; TRUNCATE counters; ROLLBACK TO first; INSERT INTO counters VALUES (9) => INSERT 0 1
+         1: TRUNCATE counters; {FILL} => INSERT 0 12
+         0: COMMIT; SELECT count(*) FROM counters => [13]"
+    ))
+    .await;
+}
