@@ -1,15 +1,17 @@
 //! Delivers steps to a remote session over links that may fail.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Class, Service};
-use cutwise_types::{Error, NodeId, Result, SqlState};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::multicast::{Multicast, MulticastContent};
 use super::protocol::{KEEPALIVE_INTERVAL, Request, SessionMessage, Step, StepReply};
 use crate::Node;
 
@@ -22,17 +24,19 @@ const TIMEOUT_PER_HOP: Duration = Duration::from_millis(100);
 /// Probes queue behind a large step or reply, so only this long a silence means that they are lost.
 const MAX_SILENCE: Duration = Duration::from_secs(600);
 
-/// Dropping the channel closes its remote session.
+/// Dropping all channels of a group closes their remote sessions.
 pub struct Channel {
     node: Node,
     pub home: NodeId,
-    session_id: u64,
+    group_id: u64,
     state: Mutex<ChannelState>,
-    _keepalive: DropGuard,
+    _keepalive: Arc<DropGuard>,
 }
 
 #[derive(Default)]
 struct ChannelState {
+    /// The home's own id of the session, once an `Open` has returned it.
+    session_id: Option<u64>,
     sequence_number: u64,
     /// The earliest savepoint that was restored since the home last confirmed a step.
     rollback_id: Option<u64>,
@@ -89,30 +93,43 @@ async fn send_small_call(
 }
 
 impl Channel {
-    /// Waits up to `timeout` for an unreachable `home`, as does [`Self::send_step`].
-    pub async fn open(
-        node: Node,
-        home: NodeId,
-        role_name: &str,
-        timeout: Duration,
-    ) -> Result<Self> {
-        let request = Request::Open { role_name: role_name.into() };
+    /// Returns a channel to each of `homes`. A multicast or [`Self::bind_session`] must open its session.
+    pub fn create_group(node: &Node, homes: &NodeSet) -> Vec<Arc<Self>> {
+        if homes.is_empty() {
+            return Vec::new();
+        }
+        let (group_id, closure) = (node.catalog.generate_id(), CancellationToken::new());
+        node.spawn_task(keep_sessions_alive(
+            node.clone(),
+            homes.clone(),
+            group_id,
+            closure.clone(),
+        ));
+        let keepalive = Arc::new(closure.drop_guard());
+        let create_channel = |home| {
+            let (node, _keepalive) = (node.clone(), keepalive.clone());
+            Arc::new(Self { node, home, group_id, state: Mutex::default(), _keepalive })
+        };
+        homes.iter().map(create_channel).collect()
+    }
+
+    /// Opens the session, or finds the one that a multicast has opened. Waits up to `timeout` for an
+    /// unreachable home, as does [`Self::send_step`].
+    pub async fn bind_session(&self, role_name: &str, timeout: Duration) -> Result<()> {
+        let request = Request::Open { role_name: role_name.into(), group_id: self.group_id };
         let mut outage = Outage { timeout, start_time: Some(Instant::now()) };
         let session_id = loop {
-            match send_small_call(&node, home, Class::Write, &request).await {
+            match send_small_call(&self.node, self.home, Class::Write, &request).await {
                 Ok(reply) => break decode_message(&reply)?,
                 Err(error) => outage.wait_for_retry(error).await?,
             }
         };
-        let closure = CancellationToken::new();
-        node.spawn_task(keep_session_alive(node.clone(), home, session_id, closure.clone()));
-        Ok(Self {
-            node,
-            home,
-            session_id,
-            state: Mutex::default(),
-            _keepalive: closure.drop_guard(),
-        })
+        self.state.lock().session_id = Some(session_id);
+        Ok(())
+    }
+
+    pub fn get_session_id(&self) -> u64 {
+        self.state.lock().session_id.unwrap_or(self.group_id)
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -125,14 +142,28 @@ impl Channel {
         *rollback_id = Some(rollback_id.map_or(savepoint_id, |id| id.min(savepoint_id)));
     }
 
-    /// Sets the `sequence_number` and `rollback_id` of `step`. One step runs at a time.
+    /// Returns the `sequence_number` and `rollback_id` of the next step. One step runs at a time.
+    pub fn begin_step(&self) -> (u64, Option<u64>) {
+        let mut state = self.state.lock();
+        (state.sequence_number, state.is_in_doubt) = (state.sequence_number + 1, false);
+        (state.sequence_number, state.rollback_id)
+    }
+
+    /// Records that the latest step has succeeded.
+    pub fn confirm_step(&self) {
+        self.state.lock().rollback_id = None;
+    }
+
+    /// Sets the `sequence_number` and `rollback_id` of `step`.
     pub async fn send_step(&self, mut step: Step, timing: StepTiming) -> Result<StepReply> {
-        {
-            let mut state = self.state.lock();
-            (state.sequence_number, state.is_in_doubt) = (state.sequence_number + 1, false);
-            (step.sequence_number, step.rollback_id) = (state.sequence_number, state.rollback_id);
-        }
-        let create_request = |message| Request::Session { session_id: self.session_id, message };
+        (step.sequence_number, step.rollback_id) = self.begin_step();
+        self.deliver_step(step, timing).await
+    }
+
+    /// Sends the latest step until the home replies.
+    pub async fn deliver_step(&self, step: Step, timing: StepTiming) -> Result<StepReply> {
+        let session_id = self.get_session_id();
+        let create_request = |message| Request::Session { session_id, message };
         let probe = create_request(SessionMessage::Probe(step.sequence_number));
         let payload = encode_message(&create_request(SessionMessage::Step(Box::new(step))));
         let (mesh, mut outage) = (&self.node.mesh, Outage::new(timing.timeout));
@@ -155,10 +186,11 @@ impl Channel {
             };
             match result {
                 Ok(reply) => {
-                    let (reply, mut state) = (decode_message(&reply)?, self.state.lock());
-                    state.is_in_doubt = was_in_doubt && matches!(reply, StepReply::UnknownSession);
+                    let reply = decode_message(&reply)?;
+                    self.state.lock().is_in_doubt =
+                        was_in_doubt && matches!(reply, StepReply::UnknownSession);
                     if let StepReply::Finished(Ok(_)) = reply {
-                        state.rollback_id = None;
+                        self.confirm_step();
                     }
                     return Ok(reply);
                 }
@@ -194,14 +226,16 @@ impl Channel {
     }
 }
 
-async fn keep_session_alive(node: Node, home: NodeId, session_id: u64, closure: CancellationToken) {
-    let send_message = |message| {
-        let payload = encode_message(&Request::Session { session_id, message });
-        // After a loss, the session's timeout applies.
-        let _ = node.mesh.send(home, Service::ROUTED_WRITES, Class::Write, payload);
-    };
+async fn keep_sessions_alive(
+    node: Node,
+    homes: NodeSet,
+    group_id: u64,
+    closure: CancellationToken,
+) {
+    let send_message =
+        |content| Multicast::new(group_id, homes.clone(), content).send_message(&node);
     while closure.run_until_cancelled(sleep(KEEPALIVE_INTERVAL)).await.is_some() {
-        send_message(SessionMessage::KeepAlive);
+        send_message(MulticastContent::KeepAlive);
     }
-    send_message(SessionMessage::Close);
+    send_message(MulticastContent::Close);
 }

@@ -3,6 +3,7 @@
 //! One query computes all its rows, on one snapshot, and leaves them on its ranks. Each home that has
 //! some then adds them to its part of the transaction.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_algebra::{ColumnAllocator, Plan};
@@ -18,6 +19,7 @@ use super::home_change::{ChangeKind, ChangeOutput, HomeChange, RowBlocks, hash_d
 use super::home_selection::create_mixed_replication_error;
 use super::protocol::Operation;
 use crate::query::RowPlacement;
+use crate::writes::distributed_commit::EarlyNumbering;
 use crate::{Session, StatementResult};
 
 /// A home fetches a larger block from the session's node, which takes one more round trip.
@@ -113,15 +115,23 @@ impl Session {
             && rows.directory.len() > 1
             && self.transaction.writes.catalog.is_none()
             && !matches!(kind, ChangeKind::Copy);
+        let mut numbering = is_staged.then(|| self.begin_early_numbering(tables)).flatten();
         let tables = tables.iter().map(|table| (table.id, hash_definition(table))).collect();
         let change = HomeChange { kind, tables, returning, rows: Vec::new(), is_staged };
-        let outputs =
-            self.apply_on_homes(&change, &rows.directory).await.map_err(|mut error| {
-                // Some homes may have added their rows, so the statement must not just run again.
-                error.retry_cause.take_if(|_| !self.statement.is_whole_transaction);
-                error
-            })?;
+        let outputs = tokio::select! {
+            biased;
+            never = EarlyNumbering::hold_briefly(&mut numbering) => match never {},
+            outputs = self.apply_on_homes(&change, &rows.directory) => outputs,
+        };
+        let outputs = outputs.map_err(|mut error| {
+            // Some homes may have added their rows, so the statement must not just run again.
+            error.retry_cause.take_if(|_| !self.statement.is_whole_transaction);
+            error
+        })?;
         self.transaction.routed.is_staged = is_staged;
+        if let Some(numbering) = numbering {
+            self.finish_early_numbering(numbering).await?;
+        }
         let row_count: u64 = outputs.iter().map(|output| output.row_count).sum();
         let mut result = StatementResult::from_tag(match change.kind {
             ChangeKind::Insert(_) | ChangeKind::Copy => format!("INSERT 0 {row_count}"),
@@ -144,14 +154,10 @@ impl Session {
         directory: &RowDirectory,
     ) -> Result<Vec<ChangeOutput>> {
         let own_home = self.node.get_id();
-        let build_change =
-            |home| HomeChange { rows: self.take_row_blocks(directory, home), ..change.clone() };
-        let own_change = directory.contains_key(&own_home).then(|| build_change(own_home));
-        let other_homes = directory.keys().filter(|&&home| home != own_home);
-        let operations = other_homes
-            .map(|&home| (home, Operation::Apply(Box::new(build_change(home)))))
-            .collect();
-        let steps = self.forward_to_homes(operations)?;
+        let take_blocks = |&home| (home, self.take_row_blocks(directory, home));
+        let mut rows = BTreeMap::from_iter(directory.keys().map(take_blocks));
+        let own_change = rows.remove(&own_home).map(|rows| HomeChange { rows, ..change.clone() });
+        let steps = self.forward_to_homes(Operation::Apply(Box::new(change.clone())), rows)?;
         let own_step = async {
             let Some(change) = own_change else { return Ok(ChangeOutput::default()) };
             self.apply_change(change).await

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_algebra::Plan;
@@ -10,8 +9,6 @@ use cutwise_encoding::{decode_batch, encode_batch};
 use cutwise_runtime::{run_blocking, run_compute_unless};
 use cutwise_transport::MAX_MESSAGE_BYTES;
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId, truncate_text};
-use futures::future::try_join_all;
-use parking_lot::Mutex;
 
 use super::channel::{Channel, StepTiming};
 use super::protocol::{Operation, RoutedBinding, Step, StepOutput, StepReply};
@@ -31,14 +28,10 @@ const MAX_COMPRESSION_RATIO: usize = 16;
 /// Leaves room for the notices in a reply.
 const MAX_REPLY_ROW_BYTES: usize = MAX_MESSAGE_BYTES - (1 << 20);
 
-/// A prepared write blocks queries, so it waits only this long for an unreachable home.
-const PREPARE_OUTAGE_TIMEOUT: Duration = Duration::from_millis(500);
-
 /// The remote sessions of a transaction. Only those of the homes in `WriteSet::routed_tables` have writes.
 #[derive(Default)]
 pub struct RemoteSessions {
-    /// Shared with the steps that run beside the session's own part of a statement.
-    channels: Arc<Mutex<BTreeMap<NodeId, Arc<Channel>>>>,
+    channels: BTreeMap<NodeId, Arc<Channel>>,
     /// The channel of the latest step, if that commits.
     committing_channel: Option<Arc<Channel>>,
     is_committed: bool,
@@ -48,7 +41,7 @@ pub struct RemoteSessions {
 
 impl RemoteSessions {
     pub fn is_empty(&self) -> bool {
-        self.channels.lock().is_empty()
+        self.channels.is_empty()
     }
 
     pub fn may_have_committed(&self) -> bool {
@@ -56,7 +49,16 @@ impl RemoteSessions {
     }
 
     pub fn record_rollback(&self, savepoint_id: u64) {
-        self.channels.lock().values().for_each(|channel| channel.record_rollback(savepoint_id));
+        self.channels.values().for_each(|channel| channel.record_rollback(savepoint_id));
+    }
+
+    /// Replaces the earlier channels to their homes.
+    pub(super) fn add_channels(&mut self, channels: Vec<Arc<Channel>>) {
+        self.channels.extend(channels.into_iter().map(|channel| (channel.home, channel)));
+    }
+
+    pub(super) fn get_channel(&self, home: NodeId) -> Result<Arc<Channel>> {
+        self.channels.get(&home).cloned().ok_or_else(create_rollback_error)
     }
 
     fn find_in_doubt_home(&self) -> Option<NodeId> {
@@ -67,7 +69,7 @@ impl RemoteSessions {
     }
 }
 
-fn create_rollback_error() -> Error {
+pub(super) fn create_rollback_error() -> Error {
     let message = "the node rolled the transaction back, after a restart, a timeout or the \
                    termination of its session";
     Error::new(SqlState::UNAVAILABLE, message)
@@ -205,60 +207,20 @@ impl Session {
     }
 
     /// Returns the channel to `home`. If that has no writes, it is one to a new remote session.
-    fn obtain_channel(&self, home: NodeId) -> impl Future<Output = Result<Arc<Channel>>> + use<> {
-        let (node, user) = (self.node.clone(), self.get_user());
-        let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
-        let has_writes = self.transaction.writes.routed_tables.contains_key(&home);
-        let channels = self.transaction.routed.channels.clone();
-        async move {
-            if has_writes {
-                return channels.lock().get(&home).cloned().ok_or_else(create_rollback_error);
-            }
-            let channel = Arc::new(Channel::open(node, home, &user, timeout).await?);
-            channels.lock().insert(home, channel.clone());
-            Ok(channel)
+    async fn obtain_channel(&mut self, home: NodeId) -> Result<Arc<Channel>> {
+        if !self.transaction.writes.routed_tables.contains_key(&home) {
+            let channels = Channel::create_group(&self.node, &NodeSet::single(home));
+            let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+            channels[0].bind_session(&self.get_user(), timeout).await?;
+            self.transaction.routed.add_channels(channels);
         }
+        self.transaction.routed.get_channel(home)
     }
 
-    fn record_routed_tables(&mut self, home: NodeId, operation: &Operation) {
+    pub(super) fn record_routed_tables(&mut self, home: NodeId, operation: &Operation) {
         for table in operation.list_written_tables() {
             self.transaction.writes.routed_tables.entry(home).or_default().insert(table);
         }
-    }
-
-    pub(crate) fn forward_to_written_homes(
-        &mut self,
-        operation: Operation,
-    ) -> Result<impl Future<Output = Result<Vec<StepOutput>>> + use<>> {
-        let homes = self.transaction.writes.routed_tables.keys();
-        self.forward_to_homes(homes.map(|&home| (home, operation.clone())).collect())
-    }
-
-    /// Returns a future that runs each operation on its home, and ends at the first error. Each
-    /// [allows a newer catalog](Operation::allows_newer_catalog).
-    pub(crate) fn forward_to_homes(
-        &mut self,
-        operations: Vec<(NodeId, Operation)>,
-    ) -> Result<impl Future<Output = Result<Vec<StepOutput>>> + use<>> {
-        let (home_count, mut steps) = (operations.len(), Vec::new());
-        for (home, operation) in operations {
-            let timeout = match operation {
-                Operation::Prepare { .. } => PREPARE_OUTAGE_TIMEOUT,
-                _ => self.get_settings().get_duration(UNAVAILABLE_TIMEOUT),
-            };
-            let (context, channel) =
-                (self.describe_routed_write(home, &operation), self.obtain_channel(home));
-            self.record_routed_tables(home, &operation);
-            let step = self.build_step(operation, false)?;
-            let run_step = async move {
-                match channel.await?.send_step(step, StepTiming::new(timeout, home_count)).await? {
-                    StepReply::Finished(output) => Ok(output),
-                    _ => Err(create_rollback_error()),
-                }
-            };
-            steps.push(async move { run_step.await.map_err(|error| error.add_context(context))? });
-        }
-        Ok(try_join_all(steps))
     }
 
     async fn forward_operation(
@@ -309,7 +271,7 @@ impl Session {
     }
 
     /// Leaves `sequence_number` and `rollback_id` to the caller.
-    fn build_step(&mut self, operation: Operation, is_last: bool) -> Result<Step> {
+    pub(super) fn build_step(&mut self, operation: Operation, is_last: bool) -> Result<Step> {
         let catalog = self.node.catalog.get_snapshot();
         let view_names = self.binding.list_view_names();
         let binding = RoutedBinding::new(&operation, self.binding.catalog.clone(), view_names);
@@ -356,7 +318,7 @@ impl Session {
         })
     }
 
-    fn describe_routed_write(&self, home: NodeId, operation: &Operation) -> String {
+    pub(super) fn describe_routed_write(&self, home: NodeId, operation: &Operation) -> String {
         let (catalog, tables) = (self.get_catalog(), &self.transaction.writes.routed_tables);
         let mut tables = tables.get(&home).cloned().unwrap_or_default();
         tables.extend(operation.list_written_tables());

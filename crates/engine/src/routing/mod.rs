@@ -6,8 +6,10 @@
 mod channel;
 mod distribution;
 mod forwarding;
+mod group_steps;
 mod home_change;
 mod home_selection;
+mod multicast;
 mod protocol;
 mod remote_session;
 mod service;

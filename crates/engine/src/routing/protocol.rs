@@ -2,7 +2,8 @@
 //!
 //! Any message may be lost, delayed or sent again. An operation runs at most once, because it names
 //! a remote session that no other `Open` and no restart can create, and that session accepts each
-//! sequence number once.
+//! sequence number once. The exception is a session that a multicast opens under the id of a *group*.
+//! That multicast is sent once, and a home whose reply is lost is addressed by its own id from then on.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,8 @@ use cutwise_sql::{OnConflict, Returning};
 use cutwise_types::{NodeId, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
-use super::home_change::HomeChange;
+use super::home_change::{HomeChange, RowBlocks};
+use super::multicast::Multicast;
 use crate::binding::create_outdated_error;
 use crate::query::readable_nodes::{ExcludedHomes, SeenNodes};
 
@@ -24,10 +26,13 @@ pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// The reply is the id of a new remote session.
+    /// The reply is the id of a remote session. It is new, unless one has the `group_id` already.
     Open {
         role_name: String,
+        group_id: u64,
     },
+    /// The reply to a step is a [`MulticastReply`](super::multicast::MulticastReply).
+    Multicast(Multicast),
     Session {
         session_id: u64,
         message: SessionMessage,
@@ -55,7 +60,7 @@ pub enum SessionMessage {
     Close,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Step {
     /// Increases from 1. A step cancels an earlier one that is still running.
     pub sequence_number: u64,
@@ -142,6 +147,17 @@ pub struct RoutedBinding {
     /// As in [`Step`].
     pub seen_nodes: Option<SeenNodes>,
     tables: Vec<TableId>,
+}
+
+impl Step {
+    /// Returns a copy whose `Apply` has `rows`.
+    pub fn with_rows(&self, rows: Vec<RowBlocks>) -> Self {
+        let mut step = self.clone();
+        if let Operation::Apply(change) = &mut step.operation {
+            change.rows = rows;
+        }
+        step
+    }
 }
 
 impl Operation {

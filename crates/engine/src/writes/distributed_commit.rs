@@ -3,19 +3,23 @@
 //! | Step | Where | A failure |
 //! | --- | --- | --- |
 //! | Stage | Each home replicates its large changes | Leaves nothing |
-//! | `Distribute` | The catalog numbers the write | Leaves nothing |
+//! | `Distribute` | The catalog numbers the write. For a single statement, that runs beside the staging | Leaves nothing |
 //! | Prepare | Each home logs an intent | Makes this node, or else a voter, abort the transaction |
 //! | `Commit` | The catalog: the commit point | Is followed by an abort, unless the commit came first |
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, NameLocks, SchemaTransaction, TransactionStep};
 use cutwise_cluster::CommitRegistration;
 use cutwise_runtime::{PlantedFault, is_fault_planted};
 use cutwise_sql::{ModifiedHomes, OnConflict, Statement};
-use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
-use futures::future::try_join;
+use cutwise_types::{Error, NodeSet, Result, SqlState, TableId, TableSchema};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, try_join};
 use tokio::time::{sleep, timeout};
 
 use crate::routing::Operation;
@@ -32,6 +36,27 @@ const MAX_PRIORITY_WAIT: Duration = Duration::from_secs(3);
 /// Their duration depends on the links' latency, so each further conflict selects the next delay.
 /// The last one leaves half of [`MAX_PRIORITY_WAIT`] for the write itself.
 const PRIORITY_DELAYS_MS: [u64; 4] = [100, 400, 1000, 1500];
+
+/// A number excludes the other writes to its tables, so one whose homes stage for longer gives it back.
+const MAX_EARLY_NUMBER_TIME: Duration = Duration::from_secs(3);
+
+/// The `Distribute` of a single statement, which runs beside its staging. Dropping it abandons the number.
+pub(crate) struct EarlyNumbering {
+    registration: CommitRegistration,
+    proposal: Shared<BoxFuture<'static, Result<()>>>,
+}
+
+impl EarlyNumbering {
+    /// Runs the proposal of `numbering`, and abandons it after [`MAX_EARLY_NUMBER_TIME`].
+    pub async fn hold_briefly(numbering: &mut Option<Self>) -> Infallible {
+        if let Some(Self { proposal, .. }) = numbering {
+            let _ =
+                timeout(MAX_EARLY_NUMBER_TIME, proposal.clone().then(|_| pending::<()>())).await;
+            *numbering = None;
+        }
+        pending().await
+    }
+}
 
 impl Session {
     /// Whether the transaction's commit needs the catalog's decision for rows on other nodes.
@@ -122,19 +147,61 @@ impl Session {
     /// Prepares the transaction in the catalog, and returns its id.
     async fn number_write(&mut self, tables: BTreeSet<TableId>, has_priority: bool) -> Result<u64> {
         let id = self.transaction.registration.insert(CommitRegistration::new(&self.node)).id;
-        let (coordinator, locks) = (self.node.get_id(), NameLocks::default());
-        let changes = self.transaction.writes.list_refills();
-        let preparation = TransactionStep::Prepare {
-            transaction: SchemaTransaction { changes, ..SchemaTransaction::default() },
-            coordinator,
-            locks,
-        };
-        let distribution = self.build_distribution(tables, has_priority);
-        let change =
-            CatalogChange::Batch(vec![preparation.apply_to(id), distribution.apply_to(id)]);
+        let change = self.build_numbering(id, tables, has_priority);
         self.propose_after_conflicts(|_| change.clone()).await?;
         self.transaction.prepared_id = Some(id);
         Ok(id)
+    }
+
+    fn build_numbering(
+        &self,
+        id: u64,
+        tables: BTreeSet<TableId>,
+        has_priority: bool,
+    ) -> CatalogChange {
+        let changes = self.transaction.writes.list_refills();
+        let preparation = TransactionStep::Prepare {
+            transaction: SchemaTransaction { changes, ..SchemaTransaction::default() },
+            coordinator: self.node.get_id(),
+            locks: NameLocks::default(),
+        };
+        let distribution = self.build_distribution(tables, has_priority);
+        CatalogChange::Batch(vec![preparation.apply_to(id), distribution.apply_to(id)])
+    }
+
+    /// Proposes the number of a single statement that writes `tables`, unless that is likely to fail.
+    pub(crate) fn begin_early_numbering(
+        &self,
+        tables: &[Arc<TableSchema>],
+    ) -> Option<EarlyNumbering> {
+        let (catalog, tables) =
+            (self.node.catalog.clone(), BTreeSet::from_iter(tables.iter().map(|table| table.id)));
+        let snapshot = catalog.get_snapshot();
+        if self.transaction.registration.is_some()
+            || !catalog.reaches_majority()
+            || snapshot
+                .iterate_distributed_writes()
+                .any(|(_, write)| !write.tables.is_disjoint(&tables))
+        {
+            return None;
+        }
+        let registration = CommitRegistration::new(&self.node);
+        let change = self.build_numbering(registration.id, tables, false);
+        let proposal = async move { catalog.propose(change).await.map(drop) };
+        Some(EarlyNumbering { registration, proposal: proposal.boxed().shared() })
+    }
+
+    /// After a conflict, the commit waits for its number as usual.
+    pub(crate) async fn finish_early_numbering(&mut self, numbering: EarlyNumbering) -> Result<()> {
+        match numbering.proposal.await {
+            Ok(()) => {
+                self.transaction.prepared_id = Some(numbering.registration.id);
+                self.transaction.registration = Some(numbering.registration);
+                Ok(())
+            }
+            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => Ok(()),
+            Err(error) => Err(self.classify_commit_error(error, &Progress::default())),
+        }
     }
 
     pub(crate) fn build_distribution(
