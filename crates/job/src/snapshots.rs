@@ -12,6 +12,7 @@ use cutwise_runtime::encode_message;
 use cutwise_storage::{Pin, SNAPSHOT_LEASE};
 use cutwise_transport::{Class, Service};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SnapshotId, SqlState, TableId};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::DropGuard;
@@ -19,6 +20,7 @@ use tokio_util::sync::DropGuard;
 use crate::replicated::{ReplicatedContents, ReplicatedSnapshot};
 use crate::requests::JobRequest;
 use crate::retained::list_other_copies;
+use crate::retry::RetryState;
 use crate::{
     CostClass, Failure, Fault, Job, JobNode, JobResult, Priority, Program, ProgramKind, Resumption,
     Retrier, RetryLimits, Stale,
@@ -26,7 +28,7 @@ use crate::{
 
 const JOB_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_ATTEMPT_COUNT: usize = 10_000;
-/// How long a snapshot waits for a commit on a replicated table that only a later statement may read.
+/// How long a snapshot waits for a locked or unreadable table that only a later statement may read.
 const MAX_LOCK_WAIT: Duration = Duration::from_secs(2);
 const RENEWALS_PER_LEASE: u32 = 6;
 /// Together they last about as long as a candidate keeps a replaced version.
@@ -56,6 +58,8 @@ pub struct SnapshotRequest<'a> {
     /// The homes to wait for. `None` for all, and then the snapshot also waits for the tables of each
     /// transaction whose other rows it may have.
     pub required_homes: Option<NodeSet>,
+    /// The tables to wait for. Another is left out if a required home cannot pin it. `None` for all.
+    pub required_tables: Option<&'a [TableId]>,
     /// Whether to wait for the replicated tables even with `required_homes`.
     pub needs_replicated_tables: bool,
     pub unavailable_timeout: Duration,
@@ -65,6 +69,8 @@ pub struct SnapshotRequest<'a> {
 
 /// The copies keep the snapshot while this exists, and for [`SNAPSHOT_LEASE`] at most afterwards.
 pub struct SnapshotLease {
+    /// The snapshot has no rows of these, and must not be read for them.
+    pub omitted_tables: Vec<TableId>,
     _renewal: DropGuard,
     _replicated_contents: ReplicatedContents,
 }
@@ -80,9 +86,16 @@ impl JobNode {
         let limits = RetryLimits { unavailable_timeout, max_attempt_count: MAX_ATTEMPT_COUNT };
         let mut retrier = Retrier::new(self.clone(), priority, limits, ());
         let lock_deadline = Instant::now() + MAX_LOCK_WAIT.min(unavailable_timeout / 2);
+        let mut omitted_tables = Vec::new();
         let attempts = async {
             loop {
-                match self.attempt_snapshot(&request, &mut retrier, lock_deadline).await {
+                let attempt = self.attempt_snapshot(
+                    &request,
+                    &mut retrier,
+                    lock_deadline,
+                    &mut omitted_tables,
+                );
+                match attempt.await {
                     Ok(contents) => return Ok(contents),
                     Err(failure) => retrier.prepare_retry(failure).await?,
                 };
@@ -97,7 +110,10 @@ impl JobNode {
             })?;
         let token = self.shutdown.child_token();
         cutwise_runtime::spawn_task(&token, renew_lease(self.clone(), contents.clone()));
-        Ok((contents, SnapshotLease { _renewal: token.drop_guard(), _replicated_contents }))
+        Ok((
+            contents,
+            SnapshotLease { omitted_tables, _renewal: token.drop_guard(), _replicated_contents },
+        ))
     }
 
     async fn attempt_snapshot(
@@ -105,6 +121,7 @@ impl JobNode {
         request: &SnapshotRequest<'_>,
         retrier: &mut Retrier,
         lock_deadline: Instant,
+        omitted_tables: &mut Vec<TableId>,
     ) -> JobResult<(SnapshotContents, ReplicatedContents)> {
         let catalog = self.catalog.get_snapshot();
         let check_reserved_tables = |catalog: &CatalogSnapshot| {
@@ -121,18 +138,32 @@ impl JobNode {
         // Each attempt has its own id, so that no home is pinned twice under one.
         let id = SnapshotId(self.catalog.generate_id());
         let mut contents = SnapshotContents::new(id, &catalog, homes.intersection(&nodes));
-        let tables = Vec::from_iter(
+        let mut tables = Vec::from_iter(
             contents.tables.keys().copied().filter(|&id| !catalog.is_replicated(id)),
         );
         let replicated = ReplicatedSnapshot::begin(self, &catalog).await;
-        let (hosts, unavailable_homes) =
-            retrier.choose_hosts(&catalog, &contents.homes, &tables).await;
-        let awaited_homes = unavailable_homes.intersection(required_homes);
-        if !awaited_homes.is_empty() {
-            return Err(
-                Fault::Unavailable((request.describe_outage)(&catalog, &awaited_homes)).into()
-            );
-        }
+        let (hosts, unavailable_homes) = loop {
+            tables.retain(|table| !omitted_tables.contains(table));
+            let choice = retrier.choose_hosts(&catalog, &contents.homes, &tables).await;
+            let awaited_homes = choice.1.intersection(required_homes);
+            if awaited_homes.is_empty() {
+                break choice;
+            }
+            let mut unreadable_tables = Vec::new();
+            if let Some(required_tables) = request.required_tables
+                && Instant::now() >= lock_deadline
+            {
+                unreadable_tables = self.probe_tables(&catalog, &awaited_homes, &tables).await;
+                if unreadable_tables.iter().any(|table| required_tables.contains(table)) {
+                    unreadable_tables.clear();
+                }
+            }
+            if unreadable_tables.is_empty() {
+                let error = (request.describe_outage)(&catalog, &awaited_homes);
+                return Err(Fault::Unavailable(error).into());
+            }
+            omitted_tables.append(&mut unreadable_tables);
+        };
         contents.homes = contents.homes.difference(&unavailable_homes);
         let link_state = self.choose_link_state(&catalog);
         let view = self.mesh_views.get_view(&catalog, &link_state, &hosts);
@@ -179,6 +210,30 @@ impl JobNode {
             replicated.confirm_contents(&catalog, needs_all_tables, waits_for_locks).await?;
         contents.replicated_versions = catalog.replicated.list_versions(replicated.keys().copied());
         Ok((contents, replicated))
+    }
+
+    /// Returns those of `tables` that no reachable node can pin for one of `homes`. Returns none if one of
+    /// those homes is unreadable altogether.
+    async fn probe_tables(
+        &self,
+        catalog: &CatalogSnapshot,
+        homes: &NodeSet,
+        tables: &[TableId],
+    ) -> Vec<TableId> {
+        if !self.probe_homes(catalog, homes).await.is_empty() {
+            return Vec::new();
+        }
+        let probe_table = |&table: &TableId| async move {
+            let mut state = RetryState::default();
+            state.suspect_homes.extend(homes.iter());
+            let (_, unavailable_homes) = state.choose_hosts(self, catalog, homes, &[table]).await;
+            (!unavailable_homes.is_empty()).then_some(table)
+        };
+        join_all(Vec::from_iter(tables.iter().map(probe_table)))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     pub(crate) async fn pin_rows(

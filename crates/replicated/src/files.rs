@@ -118,6 +118,29 @@ impl ReplicatedStore {
         Ok(())
     }
 
+    pub fn has_files(&self) -> bool {
+        !self.files.lock().is_empty()
+    }
+
+    /// Removes from the disk each file that the catalog of `version` neither names nor can name later.
+    /// An open transaction keeps its rows in memory.
+    pub async fn erase_unreferenced_files(&self, version: u64) -> Result<()> {
+        let catalog = self.catalog.wait_for_version(version).await?;
+        let referenced_files = catalog.list_referenced_files();
+        let mut entries = Vec::from_iter(self.files.lock().values().cloned());
+        entries.retain(|entry| {
+            entry.file.staged_version < catalog.replicated.min_staged_version
+                && !referenced_files.contains(&entry.file)
+        });
+        for entry in entries {
+            let _guard = entry.transfer_lock.lock().await;
+            let (disk, name) = (self.disk.clone(), format_file_name(entry.file));
+            run_blocking(move || disk.remove_file(&name)).await?;
+            entry.is_durable.store(false, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     /// The file is not removed while the result exists.
     pub(crate) fn open_entry(&self, file: RunFile) -> Arc<FileEntry> {
         let create_entry = || {

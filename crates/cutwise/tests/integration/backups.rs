@@ -127,6 +127,24 @@ fn backup_continues_after_one_of_its_tables_is_dropped() {
 }
 
 #[test]
+fn backup_drops_the_restore_point_of_a_killed_one() {
+    let workspace = Workspace::new();
+    let cluster = start_loaded_cluster(&workspace);
+    let (node, query) = (&cluster.nodes[0], "SELECT name FROM cutwise.restore_points ORDER BY 1");
+    node.run_sql("SELECT pg_create_restore_point('monthly')").unwrap();
+    let mut backup =
+        workspace.build_command(&["backup", "--dsn", &node.dsn, "backups"]).spawn().unwrap();
+    while node.run_sql(query).unwrap() == "monthly" {
+        assert_eq!(backup.try_wait().unwrap(), None);
+    }
+    backup.kill().unwrap();
+    backup.wait().unwrap();
+    assert!(node.run_sql(query).unwrap().starts_with("backup_"));
+    run_transfer(&workspace, "backup", node, &["--only-tables=tariffs", "backups"]).unwrap();
+    assert_eq!(node.run_sql(query).unwrap(), "monthly");
+}
+
+#[test]
 fn later_backups_fetch_only_new_rows_and_each_restores_by_itself() {
     let workspace = Workspace::new();
     let cluster = start_loaded_cluster(&workspace);

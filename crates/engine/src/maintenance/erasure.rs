@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::replicated::erasure::check_restore_points;
 use crate::session::settings::UNAVAILABLE_TIMEOUT;
 use crate::{Node, Session, TransactionStatus};
 
@@ -33,6 +34,8 @@ struct ErasureRequest {
     phase: Phase,
     /// `None` for all tables, dropped ones included.
     tables: Option<Vec<TableId>>,
+    /// Names no file with a deleted row of a replicated table.
+    catalog_version: u64,
     max_wait: Duration,
 }
 
@@ -72,22 +75,30 @@ impl Session {
         };
         let tables: Vec<TableId> =
             stored_names.into_iter().map(find_table).collect::<Result<_>>()?;
-        let mut schemas = catalog.tables.values().filter(|schema| schema.is_replicated());
-        if let Some(schema) = schemas.clone().find(|schema| tables.contains(&schema.id)) {
-            let feature = format!("VACUUM FULL of the replicated table \"{}\"", schema.name);
-            return Err(Error::unsupported(feature));
-        } else if tables.is_empty() && schemas.next().is_some() {
-            self.warnings
-                .push("VACUUM FULL does not erase the deleted rows of replicated tables".into());
+        let tables = Some(tables).filter(|tables| !tables.is_empty());
+        let mut version = catalog.version;
+        // Only the files of a dropped replicated table tell that there was one.
+        let has_replicated_files = match &tables {
+            Some(tables) => tables.iter().any(|&table| catalog.is_replicated(table)),
+            None => !catalog.replicated.tables.is_empty() || node.replicated.has_files(),
+        };
+        let mut rewrite = Ok(());
+        if has_replicated_files {
+            let result = Box::pin(self.rewrite_replicated_tables(tables.as_deref())).await;
+            rewrite = result.and_then(|rewritten| {
+                version = rewritten.version;
+                check_restore_points(&rewritten, tables.as_deref())
+            });
         }
         let mut request = ErasureRequest {
             id: node.catalog.generate_id(),
             phase: Phase::Rows,
-            tables: Some(tables).filter(|tables| !tables.is_empty()),
+            tables,
+            catalog_version: version,
             max_wait: self.get_settings().get_duration(UNAVAILABLE_TIMEOUT),
         };
         // Each node must know which tables were dropped.
-        run_catalog_barrier(node, catalog.version).await;
+        run_catalog_barrier(node, version).await;
         let mut failures: Vec<(NodeId, Error)> = Vec::new();
         let mut targets = Vec::from_iter(catalog.topology.list_nodes().iter());
         for phase in [Phase::Rows, Phase::DerivedFiles, Phase::CopiedFiles] {
@@ -99,7 +110,9 @@ impl Session {
         }
         failures.sort_by_key(|failure| failure.0);
         failures.dedup_by_key(|failure| failure.0);
-        let Some((_, first_error)) = failures.first() else { return Ok(()) };
+        let Some((_, first_error)) = failures.first() else {
+            return rewrite.map_err(|error| error.add_context("cannot erase replicated tables"));
+        };
         let describe_failure = |(target, error): &(NodeId, Error)| {
             format!("node {}: {}", catalog.topology.get_name(*target), error.message)
         };
@@ -161,8 +174,9 @@ pub async fn serve_erasure_requests(node: Node, cache: Arc<InferenceCache>) {
 }
 
 async fn run_phase(node: &Node, cache: Arc<InferenceCache>, request: ErasureRequest) -> Result<()> {
-    let ErasureRequest { phase, tables, max_wait, .. } = request;
+    let ErasureRequest { phase, tables, catalog_version, max_wait, .. } = request;
     if phase == Phase::Rows {
+        node.replicated.erase_unreferenced_files(catalog_version).await?;
         return node.store.erase_deleted_rows(tables.as_deref(), max_wait).await;
     }
     node.executor.erase_metadata(tables.as_deref()).await?;

@@ -36,6 +36,8 @@ struct ReplicatedCommit {
     tables: Vec<TableId>,
     /// Equal rows with an equal version have one file, which the nodes keep between attempts.
     staged_version: u64,
+    /// Whether the files must keep no deleted row.
+    must_rewrite: bool,
 }
 
 pub(super) fn create_conflict_error(action: &str) -> Error {
@@ -105,8 +107,12 @@ impl Session {
             }
             _ => error,
         };
-        let mut commit =
-            ReplicatedCommit { writes, tables: Vec::from_iter(tables), staged_version: 0 };
+        let mut commit = ReplicatedCommit {
+            writes,
+            tables: Vec::from_iter(tables),
+            staged_version: 0,
+            must_rewrite: false,
+        };
         if !has_other_changes {
             return self.commit_replicated_rows(&mut commit, progress).await.map_err(add_context);
         }
@@ -130,6 +136,15 @@ impl Session {
         let changed = current.preview_transaction(&writes.ddl, FIRST_PROVISIONAL_TABLE_ID)?;
         (writes.base_catalog, writes.catalog) = (Some(current), Some(Arc::new(changed)));
         self.commit_schema_changes(progress).await
+    }
+
+    /// Replaces the files of `table` with one of its live rows, at once and outside the transaction.
+    pub(super) async fn rewrite_replicated_table(&self, table: Arc<TableSchema>) -> Result<()> {
+        let (tables, writes) =
+            (vec![table.id], [(table.id, Arc::new(TableWrites::new(table)))].into());
+        let mut commit = ReplicatedCommit { writes, tables, staged_version: 0, must_rewrite: true };
+        let mut session = Session::new(self.node.clone(), None);
+        session.commit_replicated_rows(&mut commit, &mut Progress::default()).await
     }
 
     /// Repeats the commit after each concurrent write that changed other rows.
@@ -196,7 +211,7 @@ impl Session {
                 .await?;
             contents.insert(id, content);
         }
-        let mut must_rewrite = false;
+        let mut must_rewrite = commit.must_rewrite;
         let table_writes = loop {
             let (mut table_writes, mut written) = (Vec::new(), transaction.clone());
             for (id, writes) in &commit.writes {

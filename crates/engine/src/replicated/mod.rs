@@ -2,6 +2,7 @@
 //! fragment do, and differ in where the committed rows come from and how a transaction commits.
 
 mod commit;
+pub mod erasure;
 mod reads;
 
 pub use commit::{check_buffered_size, list_written_names};

@@ -28,7 +28,7 @@ pub struct TransactionSnapshot {
 }
 
 enum SnapshotOwner {
-    Transaction { _lease: SnapshotLease },
+    Transaction { lease: SnapshotLease },
     RestorePoint { name: String, allows_new_tables: bool },
 }
 
@@ -53,6 +53,16 @@ impl TransactionSnapshot {
             let Some(table) = catalog.get_table_by_id(*id) else { continue };
             if let Some(cause) = contents.find_conflict(table) {
                 return refuse(format!("table \"{}\" {cause} at the time of {owner}", table.name));
+            }
+            if let SnapshotOwner::Transaction { lease } = &self.owner
+                && lease.omitted_tables.contains(id)
+            {
+                let message = format!(
+                    "{owner} lacks table \"{}\", of which a home had no current copy when it was taken; \
+                     start another transaction",
+                    table.name
+                );
+                return Err(Error::new(SqlState::UNAVAILABLE, message));
             }
             let removed_homes = homes.difference(&catalog.topology.list_nodes());
             if !removed_homes.is_empty() {
@@ -117,13 +127,19 @@ impl Session {
             let (optional_homes, required_homes) =
                 (is_local.then(|| homes.clone()), Some(homes.difference(&selected_homes)));
             let needs_replicated_tables = scans.iter().any(|scan| self.is_replicated(scan.0));
-            let (contents, _lease) = self
-                .create_snapshot(optional_homes, required_homes, needs_replicated_tables)
+            let tables = Vec::from_iter(scans.iter().map(|&(table, _)| table));
+            let (contents, lease) = self
+                .create_snapshot(
+                    optional_homes,
+                    required_homes,
+                    Some(&tables),
+                    needs_replicated_tables,
+                )
                 .await?;
             let has_other_nodes = contents.nodes != self.binding.catalog.list_started_nodes();
-            let owner = SnapshotOwner::Transaction { _lease };
+            let owner = SnapshotOwner::Transaction { lease };
             self.transaction.snapshot = Some(Arc::new(TransactionSnapshot { contents, owner }));
-            self.check_bound_definitions(&Vec::from_iter(scans.iter().map(|&(table, _)| table)))?;
+            self.check_bound_definitions(&tables)?;
             if has_other_nodes {
                 return Err(create_outdated_error("the nodes changed during the statement"));
             }
@@ -175,6 +191,7 @@ impl Session {
         &self,
         optional_homes: Option<NodeSet>,
         required_homes: Option<NodeSet>,
+        required_tables: Option<&[TableId]>,
         needs_replicated_tables: bool,
     ) -> Result<(Arc<SnapshotContents>, SnapshotLease)> {
         let (node, unavailable_timeout) =
@@ -191,6 +208,7 @@ impl Session {
         let request = SnapshotRequest {
             optional_homes,
             required_homes,
+            required_tables,
             needs_replicated_tables,
             unavailable_timeout,
             describe_outage: &describe_outage,

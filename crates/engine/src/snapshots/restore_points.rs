@@ -120,7 +120,7 @@ impl Session {
         // The snapshot must have each table and node of an acknowledged change.
         node.catalog.refresh().await?.check_new_restore_point(name)?;
         let (snapshot, creation_time) =
-            join(self.create_snapshot(None, None, true), read_creation_time(&node)).await;
+            join(self.create_snapshot(None, None, None, true), read_creation_time(&node)).await;
         let (contents, _lease) = snapshot?;
         let change = RestorePointChange::Create {
             name: name.to_owned(),

@@ -205,7 +205,8 @@ async fn write_is_atomic_if_any_node_crashes_at_any_instant() {
 #[tokio::test(start_paused = true)]
 async fn undecided_write_blocks_reads_and_its_own_keys_but_no_other_insert() {
     let topology = Topology::generate(TopologyKind::Clique, 4, 1).unwrap();
-    let schema = "CREATE TABLE counters (id INTEGER PRIMARY KEY, total BIGINT NOT NULL DEFAULT 0)";
+    let schema = "CREATE TABLE counters (id INTEGER PRIMARY KEY, total BIGINT NOT NULL DEFAULT 0);
+                  CREATE TABLE notes (id INTEGER)";
     let cluster = TestCluster::start(topology, schema, 1).await.unwrap();
     cluster.run_sql(NodeId(0), FILL).await.unwrap();
     let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot();
@@ -238,6 +239,14 @@ async fn undecided_write_blocks_reads_and_its_own_keys_but_no_other_insert() {
          3: INSERT INTO counters (id) SELECT generate_series(-50000, 1) => 57P03 several homes
          3: SELECT count(*) FROM counters WHERE cutwise_node = 's003' => 57P03 several homes";
     check_script(&cluster, script).await;
+    let script = "3: INSERT INTO notes VALUES (1) => INSERT 0 1
+         3: SET cutwise.scope = 'local'; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE notes => [1]
+         3b: INSERT INTO notes VALUES (2) => INSERT 0 1
+         3: TABLE notes => [1]
+         3: TABLE counters => 57P03 lacks table
+         3: ROLLBACK => ROLLBACK
+         3: SET cutwise.scope = 'local'; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE counters => 57P03 several homes";
+    check_script(&cluster, script).await;
     cluster.start_node(home).await.unwrap();
     for node in stopped_nodes {
         cluster.start_node(node).await.unwrap();
@@ -246,7 +255,7 @@ async fn undecided_write_blocks_reads_and_its_own_keys_but_no_other_insert() {
     let script = "3: INSERT INTO counters (id) VALUES (11) => INSERT 0 1
          1: SELECT id, count(*) FROM counters WHERE id < 100 GROUP BY 1 ORDER BY 1 => [1|4, 2|4, 3|4, 4|1, 5|1, 6|1, 11|1]";
     check_script(&cluster, script).await;
-    assert_eq!(count_stored_rows(), 50_007);
+    assert_eq!(count_stored_rows(), 50_007 + 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -484,4 +493,54 @@ async fn refills_of_a_pinned_table_conflict_from_any_node_and_a_rolled_back_one_
          0: COMMIT; SELECT count(*) FROM counters => [13]"
     ))
     .await;
+}
+
+/// Node 3 relays the steps for nodes 4 and 5, and is no home of the write.
+#[tokio::test(start_paused = true)]
+async fn step_runs_once_on_each_home_if_a_relay_fails_at_any_instant() {
+    let pairs = [(0, 3), (3, 4), (3, 5), (4, 5), (0, 1), (1, 2), (2, 6), (6, 5), (4, 6)];
+    let insertion = "INSERT INTO events (cutwise_node, id) SELECT cutwise_node, id + 1 FROM events";
+    for is_crash in [true, false] {
+        for delay_ms in (0..).step_by(7) {
+            let topology = Topology::from_pairs(7, &pairs).unwrap();
+            let cluster =
+                TestCluster::start(topology, "CREATE TABLE events (id INTEGER)", 1).await.unwrap();
+            let fill = "0: INSERT INTO events (cutwise_node, id) VALUES ('s004', 1), ('s005', 1), ('s006', 1) => INSERT 0 3";
+            check_script(&cluster, fill).await;
+            sleep(5 * SECOND).await;
+            let mut session = cluster.open_session(NodeId(0));
+            let mut write = Box::pin(session.run_sql(insertion));
+            if timeout(Duration::from_millis(delay_ms), &mut write).await.is_ok() {
+                break;
+            }
+            match is_crash {
+                true => cluster.crash_node(NodeId(3)),
+                false => partition_nodes(&cluster, &[3]),
+            }
+            assert_eq!(write.await.unwrap().tag, "INSERT 0 3", "at {delay_ms} ms");
+            check_script(&cluster, "6: SELECT count(*), sum(id) FROM events => [6|9]").await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn statement_that_waits_for_a_home_gives_its_number_back() {
+    let cluster = start_filled_cluster().await;
+    cluster.crash_node(NodeId(2));
+    sleep(6 * SECOND).await;
+    let insert_rows = async |node, home: &str| {
+        let text = format!(
+            "SET cutwise.unavailable_timeout = '{}s'; \
+             INSERT INTO counters (cutwise_node, id) VALUES ('s001', 1{node}), ('{home}', 1{node})",
+            if node == 0 { 60 } else { 5 }
+        );
+        cluster.run_sql(NodeId(node), &text).await.unwrap();
+    };
+    let write_to_running_homes = async {
+        wait_for_undecided_write(&cluster, NodeId(3)).await;
+        insert_rows(3, "s000").await;
+        cluster.start_node(NodeId(2)).await.unwrap();
+    };
+    tokio::join!(insert_rows(0, "s002"), write_to_running_homes);
+    check_script(&cluster, &format!("0: {TOTALS} => [16|0|0]")).await;
 }

@@ -90,3 +90,30 @@ async fn vacuum_full_names_an_unreachable_copy_and_completes_after_its_return() 
     check_script(&cluster, "0: VACUUM FULL => VACUUM").await;
     assert_eq!(list_files_with_secret(&cluster), BTreeSet::new());
 }
+
+#[tokio::test(start_paused = true)]
+async fn vacuum_full_removes_the_deleted_rows_of_replicated_tables() {
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    let creation = format!(
+        "0: CREATE TABLE rates WITH (distribution = 'replicated') AS SELECT i AS id, \
+            CASE WHEN i = 7 THEN {SECRET:e}::float8 ELSE i END AS rate FROM generate_series(1, 9) i => SELECT 9"
+    );
+    check_script(&cluster, &creation).await;
+    let script = "1: VACUUM FULL => VACUUM
+         2: DELETE FROM rates WHERE id = 7 => DELETE 1";
+    cluster.run_sql(NodeId(1), "SELECT pg_create_restore_point('before')").await.unwrap();
+    check_script(&cluster, script).await;
+    check_script(&cluster, "3: VACUUM FULL rates => 2BP01 \"before\"").await;
+    assert_eq!(list_files_with_secret(&cluster).len(), 4);
+    let script = "1: SELECT pg_drop_restore_point('before') => [t]
+         3: VACUUM FULL rates => VACUUM
+         2: SELECT count(*), max(rate) FROM rates => [8|9]
+         2: INSERT INTO rates VALUES (10, 10) => INSERT 0 1
+         0: DROP TABLE rates => DROP TABLE";
+    check_script(&cluster, script).await;
+    assert_eq!(list_files_with_secret(&cluster), BTreeSet::new());
+    check_script(&cluster, &format!("{creation}\n0: DROP TABLE rates => DROP TABLE")).await;
+    assert_eq!(list_files_with_secret(&cluster).len(), 4);
+    check_script(&cluster, "2: VACUUM FULL => VACUUM").await;
+    assert_eq!(list_files_with_secret(&cluster), BTreeSet::new());
+}

@@ -109,7 +109,7 @@ async fn any_node_changes_rows_under_one_primary_key() {
         3: CREATE TABLE t (at DATE) WITH (distribution = 'replicated', nodes = 's001') => 0A000 replicated
         3: CREATE TABLE t (at DATE) WITH (distribution = 'hash') => 22023 expected 'replicated'
         3: ALTER TABLE meters SET (distribution = 'replicated') => 0A000 distribution
-        3: VACUUM FULL tariffs => 0A000 replicated
+        3: VACUUM FULL tariffs => VACUUM
         3: CREATE ROLE clerk LOGIN PASSWORD 'a long enough password' => CREATE ROLE
         1@clerk: SELECT * FROM tariffs => 42501
         3: GRANT SELECT, INSERT ON tariffs TO clerk => GRANT

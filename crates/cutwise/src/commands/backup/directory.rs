@@ -24,6 +24,8 @@ const FORMAT_VERSION: u32 = 2;
 pub const MANIFEST_SUFFIX: &str = ".backup";
 /// A manifest of the pieces that an unfinished backup has fetched. It cannot be restored.
 const PROGRESS_FILE: &str = "unfinished";
+/// Lists the restore points that backups have created for themselves, and may not have dropped.
+const RESTORE_POINT_FILE: &str = "restore-points";
 const LOCK_FILE: &str = "lock";
 const PIECE_DIRECTORY: &str = "pieces";
 
@@ -183,6 +185,25 @@ impl BackupDirectory {
 
     pub fn open_for_reading(path: &Path) -> Self {
         Self { path: path.to_owned(), _lock: None }
+    }
+
+    /// Returns the names of [`Self::write_restore_points`]. A killed backup has left them.
+    pub fn read_restore_points(&self) -> Result<Vec<String>> {
+        match fs::read_to_string(self.path.join(RESTORE_POINT_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            content => Ok(content?.lines().map(str::to_owned).collect()),
+        }
+    }
+
+    /// Durably records the restore points that the next backup must drop.
+    pub fn write_restore_points(&self, names: &[String]) -> Result<()> {
+        let path = self.path.join(RESTORE_POINT_FILE);
+        if names.is_empty() {
+            return Ok(if path.exists() { fs::remove_file(path) } else { Ok(()) }?);
+        }
+        let mut file = create_file_beside(&path)?;
+        file.write_all(names.join("\n").as_bytes())?;
+        Ok(persist_file(file, &path)?)
     }
 
     /// Returns the names of the finished backups, oldest first. The files of single fragments are not among them.

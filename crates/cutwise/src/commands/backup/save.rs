@@ -105,7 +105,13 @@ async fn attempt_backup(arguments: &BackupArguments) -> Result<()> {
     let own_name = format!("backup_{:016x}", rand::random::<u64>());
     let restore_point = arguments.restore_point.as_ref().unwrap_or(&own_name);
     let client = &mut arguments.transfer.create_clients(&arguments.connection, "", 1)[0];
+    let mut earlier_names = directory.read_restore_points()?;
+    // The user may have asked for the restore point of a killed backup.
+    earlier_names.retain(|name| name != restore_point);
     let saving = async {
+        client.run_work(async |client| drop_restore_points(client, &earlier_names).await).await?;
+        let own_names = Vec::from_iter(arguments.restore_point.is_none().then(|| own_name.clone()));
+        directory.write_restore_points(&own_names)?;
         if arguments.restore_point.is_none() {
             client
                 .run_work(async |client| create_restore_point(client, restore_point).await)
@@ -121,19 +127,29 @@ async fn attempt_backup(arguments: &BackupArguments) -> Result<()> {
     }
     if arguments.restore_point.is_none() {
         let client = &mut arguments.transfer.create_clients(&arguments.connection, "", 1)[0];
-        let query =
-            "SELECT pg_drop_restore_point(name) FROM cutwise.restore_points WHERE name = $1";
-        let removal =
-            client.run_work(async |client| Ok(client.execute(query, &[restore_point]).await?));
+        let names = [own_name.clone()];
+        let removal = client.run_work(async |client| drop_restore_points(client, &names).await);
         let outcome = tokio::time::timeout(CLEANUP_TIMEOUT, removal).await.context("timed out");
-        if let Err(error) = outcome.flatten() {
-            eprintln!(
-                "warning: drop the restore point {restore_point} later: {}",
+        match outcome.flatten() {
+            Ok(()) if directory.read_restore_points()? == names => {
+                directory.write_restore_points(&[])?
+            }
+            Ok(()) => {}
+            Err(error) => eprintln!(
+                "warning: the restore point {restore_point} stays until the next backup to {path}: {}",
                 format_error(&error)
-            );
+            ),
         }
     }
     result.with_context(|| path.to_string())
+}
+
+async fn drop_restore_points(client: &Client, names: &[String]) -> Result<()> {
+    let query = "SELECT pg_drop_restore_point(name) FROM cutwise.restore_points WHERE name = $1";
+    for name in names {
+        client.execute(query, &[name]).await?;
+    }
+    Ok(())
 }
 
 async fn create_restore_point(client: &Client, name: &str) -> Result<()> {

@@ -89,6 +89,25 @@ impl Recorder {
         Some(result.map(record_answer))
     }
 
+    /// Replaces all rows of `refills` with one on each home, or without a `number` only deletes them.
+    async fn run_refill(&self, node: NodeId, number: Option<u64>) -> Option<()> {
+        self.wait_for_login(node).await?;
+        let insertion = number.map(|number| {
+            format!("; INSERT INTO refills (cutwise_node, number) SELECT node, {number} FROM cutwise.nodes")
+        });
+        let text = format!("TRUNCATE refills{}", insertion.unwrap_or_default());
+        let error = self.clients.run_sql(node, &text).await?.err();
+        assert!(
+            error.iter().all(|error| EXPECTED_WRITE_STATES.contains(&error.state)),
+            "{error:?}"
+        );
+        let query = "SELECT count(DISTINCT number), count(*) FROM refills";
+        let rows = self.clients.run_sql(node, query).await?.ok()?.format_rows();
+        let expected = format!("1|{}", self.clients.cluster.genesis.topology.get_node_count());
+        assert!(rows[0] == "0|0" || rows[0] == expected, "refills has {rows:?}");
+        Some(())
+    }
+
     async fn run_until_success(&self, text: &str) -> Result<(), String> {
         retry_statement(|| async { Some(self.clients.run_sql(NodeId(0), text).await?.map(drop)) })
             .await
@@ -137,6 +156,7 @@ impl Scenario {
             names.join(",")
         );
         recorder.run_until_success(SCHEMA).await?;
+        recorder.run_until_success("CREATE TABLE IF NOT EXISTS refills (number BIGINT)").await?;
         recorder.run_until_success(&accounts).await?;
         let progress = self.run_commit_faults(&recorder).await;
         recorder.history.lock().check_answers(&self.topology.list_nodes()).and(progress)?;
@@ -216,6 +236,16 @@ impl Scenario {
                 recorder.run_query(node, prefix).await;
             });
         }
+        for _ in 0..self.random.random_range(0..=3) {
+            let number = self.random.random_bool(0.7).then(|| self.random.random_range(0..1 << 60));
+            let (node, delay) = (choose_node(&mut self.random, &nodes), self.choose_delay(0..100));
+            let recorder = recorder.clone();
+            self.statements.spawn(async move {
+                sleep(delay).await;
+                recorder.run_refill(node, number).await;
+            });
+        }
+        self.reset_connections_during_steps();
         let index = self.clients.record_time().event_index as i64;
         let text = match self.random.random_range(0..8) {
             0 => format!("ALTER TABLE accounts ADD COLUMN extra_{index} TEXT"),
@@ -231,6 +261,21 @@ impl Scenario {
             sleep(delay).await;
             clients.run_sql(node, &text).await;
         });
+    }
+
+    /// Loses the multicasts and replies on some links, so that their homes are called one by one.
+    fn reset_connections_during_steps(&mut self) {
+        for _ in 0..self.random.random_range(0..4) {
+            let links = self.topology.get_links();
+            let link = &links[self.random.random_range(0..links.len())];
+            let (source, target, cluster) =
+                (link.source, link.target, self.clients.cluster.clone());
+            let delay = self.choose_delay(0..500);
+            self.statements.spawn(async move {
+                sleep(delay).await;
+                cluster.network.reset_link(source, target);
+            });
+        }
     }
 
     fn choose_distributed_change(&mut self, recorder: &Recorder) -> Change {
