@@ -11,10 +11,10 @@ from full_size.back_office import StepContext, time_statement
 from full_size.grid import HISTORY_END
 
 TABLE = "back_office_saved"
-# About 400 rows for each node.
+# About 2,000 rows for each node.
 SAVED_ROWS = (
     "SELECT cutwise_node, meter_id, read_at, energy_kwh, voltage, quality FROM readings "
-    f"WHERE read_at >= '{HISTORY_END - timedelta(hours=1)}' AND read_at < '{HISTORY_END}' AND meter_id % 5 = 0"
+    f"WHERE read_at >= '{HISTORY_END - timedelta(hours=1)}' AND read_at < '{HISTORY_END}'"
 )
 SUMMARY = (
     f"SELECT cutwise_node, count(*), sum(meter_id), sum(energy_kwh), sum(voltage) FROM {TABLE} "

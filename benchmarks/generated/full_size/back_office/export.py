@@ -10,8 +10,8 @@ import duckdb
 from full_size.back_office import StepContext
 from full_size.grid import HISTORY_END
 
-# Exceeds the size from which a query is an export.
-VALUE_COUNT = 10_000_000
+# An export of this size takes about 40 s over the links of a control centre.
+VALUE_COUNT = 50_000_000
 
 
 def format_recent_readings(context: StepContext, hours_per_value: float) -> str:

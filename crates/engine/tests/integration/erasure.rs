@@ -95,12 +95,13 @@ async fn vacuum_full_names_an_unreachable_copy_and_completes_after_its_return() 
 async fn vacuum_full_removes_the_deleted_rows_of_replicated_tables() {
     let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
     let creation = format!(
-        "0: CREATE TABLE rates WITH (distribution = 'replicated') AS SELECT i AS id, \
-            CASE WHEN i = 7 THEN {SECRET:e}::float8 ELSE i END AS rate FROM generate_series(1, 9) i => SELECT 9"
+        "0: CREATE TABLE rates WITH (distribution = 'replicated') AS SELECT i AS id, i::float8 AS rate \
+            FROM generate_series(2, 9) i => SELECT 8
+         0: INSERT INTO rates VALUES (1, {SECRET:e}) => INSERT 0 1"
     );
     check_script(&cluster, &creation).await;
     let script = "1: VACUUM FULL => VACUUM
-         2: DELETE FROM rates WHERE id = 7 => DELETE 1";
+         2: DELETE FROM rates WHERE id = 1 => DELETE 1";
     cluster.run_sql(NodeId(1), "SELECT pg_create_restore_point('before')").await.unwrap();
     check_script(&cluster, script).await;
     check_script(&cluster, "3: VACUUM FULL rates => 2BP01 \"before\"").await;
