@@ -42,6 +42,7 @@ impl WriteSet {
         self.ddl.changes.is_empty()
             && self.tables.is_empty()
             && self.routed_tables.is_empty()
+            && self.emptied_tables.is_empty()
             && self.dropped_temporary_tables.is_empty()
     }
 

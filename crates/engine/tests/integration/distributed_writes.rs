@@ -544,3 +544,15 @@ async fn statement_that_waits_for_a_home_gives_its_number_back() {
     tokio::join!(insert_rows(0, "s002"), write_to_running_homes);
     check_script(&cluster, &format!("0: {TOTALS} => [16|0|0]")).await;
 }
+
+/// The `TRUNCATE` deletes no row, and the `INSERT` must still not be repeated by itself.
+#[tokio::test(start_paused = true)]
+async fn concurrent_refills_in_implicit_transactions_leave_the_rows_of_one() {
+    let cluster = &start_cluster().await;
+    let refill = async |node: u16| {
+        let insertion = FILL.replace("(1, 3)", &format!("({node}, {node})"));
+        cluster.run_sql(NodeId(node), &format!("TRUNCATE counters; {insertion}")).await.is_ok()
+    };
+    assert_eq!(join_all([0, 2].map(refill)).await.iter().filter(|&&is_ok| is_ok).count(), 1);
+    check_script(cluster, "1: SELECT count(*), count(DISTINCT id) FROM counters => [4|1]").await;
+}
