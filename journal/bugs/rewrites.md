@@ -422,3 +422,12 @@ determine the sign, as `{1, -1}` and `{0}` times `-1` show, and the plan must no
 
 **Test:** `crates/differential/tests/slt/negative_zero.slt`. Before the fix, 6 of its statements differed from
 PostgreSQL on running nodes.
+
+## A cached plan replaced a literal that was no parameter
+
+- **Found by:** A model that read the cache's rule, and then tried 19 forms on running nodes. Two gave wrong answers.
+- **Symptom:** After `SELECT count(*) FILTER (WHERE x > 3) FROM (SELECT level AS x FROM r WHERE level > 3 OR ... UNION ALL ...)`, the same query with `level > 4` also counted `x > 4`.
+- **Cause:** The planner moves an aggregate into the branches of a union, where its `x > 3` becomes `level > 3`. The cache recognizes a parameter in the planner's output by its column, operator and value.
+- **Fix:** A plan serves only one value of a parameter if that value also occurs elsewhere in the logical plan. The planner's own literals are compared with no stored column.
+- **Cost:** One more search for such a shape. The plan for another value then serves all.
+- **Tests:** `literal_that_moves_into_a_union_is_not_replaced_with_an_equal_parameter`. The differential test had hardly met a cached plan, because each query drew new settings. It now repeats queries with other literals.

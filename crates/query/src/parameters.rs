@@ -1,8 +1,8 @@
 //! Separates a plan from the literals that its distribution is valid for any value of.
 //!
 //! A *parameter* is a literal that is compared with a stored column. The planner moves and copies such a
-//! comparison, and only its estimates read the value. If a distributed plan has the literal anywhere
-//! else, or lacks one of its comparisons, the plan is valid only for that value.
+//! comparison, and only its estimates read the value. If the logical or the distributed plan has the
+//! literal anywhere else, or the latter lacks one of its comparisons, it is valid only for that value.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -54,8 +54,9 @@ impl LogicalTemplate {
             let index = self.parameters.iter().position(|other| other == literal)?;
             self.comparisons.contains(&(column, function, index)).then_some(index)
         });
-        // The encoding also has the expressions that no traversal lists.
-        let bytes = encode_message(&root);
+        // The encoding also has the expressions that no traversal lists. The planner may have moved an
+        // equal literal of the logical plan into a comparison that resembles the parameter's.
+        let bytes = encode_message(&(&root, &self.plan));
         let is_fixed = |(index, literal): &(usize, Expr)| {
             self.comparisons.difference(&comparisons).any(|comparison| comparison.2 == *index)
                 || memchr::memmem::find(&bytes, &encode_message(literal)).is_some()
@@ -177,6 +178,13 @@ mod tests {
         assert!(template.accepts_parameters(&second.parameters));
         let expected = create_plan(&[(1, 3), (0, 9), (0, 9)]);
         assert_eq!(template.bind_parameters(&second.parameters), expected);
+    }
+
+    #[test]
+    fn a_parameter_is_fixed_if_the_logical_plan_has_an_equal_literal() {
+        let create_template = |value| LogicalTemplate::new(&create_plan(&[(0, value), (5, 700)]));
+        let template = create_template(700).generalize_plan(&create_plan(&[(0, 700), (0, 700)]));
+        assert!(!template.accepts_parameters(&create_template(600).parameters));
     }
 
     #[test]

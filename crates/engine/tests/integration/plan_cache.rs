@@ -92,6 +92,21 @@ async fn cached_plans_give_the_answers_of_new_ones_for_other_literals_and_after_
 }
 
 #[tokio::test(start_paused = true)]
+async fn literal_that_moves_into_a_union_is_not_replaced_with_an_equal_parameter() {
+    let cluster = start_filled_cluster().await;
+    let [mut cached, mut uncached] = [0; 2].map(|_| cluster.open_session(NodeId(0)));
+    run_statement(&mut uncached, "SET cutwise.plan_cache = off").await;
+    for (bound, is_cached) in [(3, false), (2, false), (4, true), (3, true)] {
+        let text = format!(
+            "SELECT count(*) FILTER (WHERE level > 3) FROM (SELECT level FROM readings
+             WHERE level > {bound} OR meter_id >= 0 UNION ALL SELECT level FROM readings) merged"
+        );
+        let (expected, _) = run_query(&cluster, &mut uncached, &text).await;
+        assert_eq!(run_query(&cluster, &mut cached, &text).await, (expected, is_cached), "{text}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn another_role_or_setting_or_definition_gets_its_own_plan() {
     let cluster = start_filled_cluster().await;
     let (node, text) =
