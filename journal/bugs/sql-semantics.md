@@ -143,7 +143,7 @@ Found by the independent clients tester, a model.
 - **Fix:** a row is bound before its columns give types, and inconsistent types get `42P08`, as in PostgreSQL.
 - **Test:** `parameter_with_inconsistent_types_is_refused`. The tester's script failed without the fix.
 - **Cost:** such a statement needs casts or two parameters.
-- **Regression (open, no test):** `$1 IN (SELECT i FROM t WHERE n = $1)` with two types gets `42P08`, where PostgreSQL answers.
+- **Regression, since fixed:** `$1 IN (SELECT i FROM t WHERE n = $1)` with two types got `42P08`. The subquery is now bound first, as in PostgreSQL (`parameter_types_are_inferred_from_their_context`).
 
 ## Valid spellings are refused, and invalid qualifiers accepted
 
@@ -385,13 +385,27 @@ Found by independent testers, models.
 
 - **Constant keys:** a constant key of a grouping set is replaced in outputs, but not in window keys.
 - **IN lists:** the common type looks into aggregates, but not window calls.
-- **Guards:** constant folding defers only data exceptions.
-- **Model views:** `USING` takes the home of its first operand even if that has none, and an expression over two tables concatenates equal homes.
+- **Guards:** constant folding deferred only data exceptions. It now defers every error (`inlined_constants.slt`).
+- **Model views:** see [the next section](#the-home-of-a-factor-in-a-view).
 - **Large offsets:** a `Reduce` of the first rows does not spill.
 - **Node lists:** names from `cutwise.nodes` count as an explicit list, which needs no confirmation. Refusing it would also refuse `is_readable` in a restarted partition.
-- **Fix:** not attempted.
-- **Test:** `known_sql_bugs.rs`, `known_bug_rows_before_a_large_offset_do_not_spill` and `known_bug_join_with_the_node_list_omits_a_node_that_joined_meanwhile`.
+  A refusal of only the statements that name no column of reachability was built and dropped: it failed `a_cut_off_part_answers_on_its_fragments_after_restarts`. That needs a partition and a restart,
+  whereas the wrong answer needs a forced recovery of running nodes too.
+- **Test:** `known_bug_join_with_the_node_list_omits_a_node_that_joined_meanwhile`.
 - **Cost:** none.
+
+## The home of a factor in a view
+
+Found by models; the first row by a new test of the second.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A union of a model with a replicated table gave another result, or `22000`, on a node that has a factor with the same id | The scan of a replicated table outputs the connected node as its home | Such a factor has no home |
+| `22000` for `(VALUES (1)) ids (factor_id) JOIN model USING (factor_id)` | The id had no home, so the factors of two nodes became one | It takes the home of a column that it must equal, if that row also supplies `states` |
+| An id that is computed from two rows of one home belonged to another factor than a stored one | The home was the list `s001, s001` | Equal homes count once |
+
+- **Failed attempt:** Following every equality. A constant factor that is joined with weights from two homes was then split in two, without an error.
+- **Tests:** `factor_of_a_replicated_table_does_not_belong_to_the_connected_node` and `view_is_a_model_whose_factors_keep_their_homes`.
 
 ## Grouping sets miss the keys that PostgreSQL rewrites
 

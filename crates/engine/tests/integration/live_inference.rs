@@ -34,6 +34,10 @@ async fn arguments_come_from_subqueries_of_the_same_snapshot() {
 #[tokio::test(start_paused = true)]
 async fn view_is_a_model_whose_factors_keep_their_homes() {
     let cluster = start_with_model().await;
+    let script = "0: CREATE TABLE active WITH (distribution = 'replicated') AS SELECT 1::bigint AS factor_id => SELECT 1
+        0: CREATE TABLE weights AS SELECT 1 AS factor_id, 0 AS state, 3::float8 AS weight => SELECT 1
+        1: INSERT INTO weights VALUES (1, 1, 1) => INSERT 0 1";
+    check_script(&cluster, script).await;
     for (definition, expected) in [
         (
             "SELECT factor_id, variables, states, CASE note WHEN 'prior' THEN 1 ELSE weight END AS weight FROM model",
@@ -49,6 +53,25 @@ async fn view_is_a_model_whose_factors_keep_their_homes() {
             "0.4375",
         ),
         ("SELECT DISTINCT cutwise_node, * FROM model", "0.28125"),
+        ("SELECT * FROM (VALUES (1)) AS ids (factor_id) JOIN model USING (factor_id)", "0.28125"),
+        ("SELECT * FROM active LEFT JOIN model USING (factor_id)", "0.28125"),
+        (
+            "WITH ids AS MATERIALIZED (SELECT 1 AS id UNION ALL SELECT 2) SELECT id AS factor_id, variables, states, weight FROM ids, model WHERE id = factor_id",
+            "0.28125",
+        ),
+        (
+            "SELECT * FROM model WHERE states[1] = 0 UNION ALL SELECT note, m.factor_id * a.factor_id, variables, states, weight FROM model m, active a WHERE states[1] = 1",
+            "0.28125",
+        ),
+        (
+            "SELECT * FROM model WHERE states[1] = 0 UNION ALL SELECT m.note, greatest(m.factor_id, o.factor_id), m.variables, states, m.weight FROM model m JOIN model o USING (states) WHERE states[1] = 1",
+            "0.28125",
+        ),
+        // The rows of `weights` are on two homes, but supply no entry.
+        (
+            "SELECT factor_id, '{feeder}'::text[] AS variables, ARRAY[entries.state] AS states, weight FROM (VALUES (1, 0), (1, 1)) AS entries (factor_id, state) JOIN weights USING (factor_id, state)",
+            "0.25",
+        ),
     ] {
         let script = format!(
             "0: DROP VIEW IF EXISTS scenario; CREATE VIEW scenario AS {definition} => CREATE VIEW
@@ -57,6 +80,17 @@ async fn view_is_a_model_whose_factors_keep_their_homes() {
         );
         check_script(&cluster, &script).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn factor_of_a_replicated_table_does_not_belong_to_the_connected_node() {
+    let script = "0: CREATE TABLE priors WITH (distribution = 'replicated') AS SELECT * FROM model WHERE note = 'prior' => SELECT 2
+        0: CREATE VIEW scenario AS SELECT * FROM model UNION ALL SELECT * FROM priors => CREATE VIEW
+        0: SELECT probability FROM marginals('priors', ARRAY['storm']) WHERE state = 1 => [0.25]
+        0: SELECT probability FROM marginals('scenario', ARRAY['storm']) WHERE state = 1 => [0.1]
+        1: SELECT probability FROM marginals('scenario', ARRAY['storm']) WHERE state = 1 => [0.1]
+        2: SELECT probability FROM marginals('scenario', ARRAY['storm']) WHERE state = 1 => [0.1]";
+    check_script(&start_with_model().await, script).await;
 }
 
 #[tokio::test(start_paused = true)]

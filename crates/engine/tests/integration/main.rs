@@ -33,7 +33,6 @@ mod join_techniques;
 mod joining_nodes;
 mod key_changes;
 mod key_checks;
-mod known_sql_bugs;
 mod large_catalogs;
 mod large_writes;
 mod live_inference;

@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::factor_filter::ModelColumns;
 use super::scope::Relation;
-use super::source_home::expose_source_home;
+use super::source_home::expose_factor_home;
 use super::{Binder, HOME_COLUMN_NAME};
 use crate::normalize::normalize_plan;
 use crate::parser::parse_object_name;
@@ -46,7 +46,13 @@ impl Binder<'_> {
         }
         exprs.push(match find_column(HOME_COLUMN_NAME) {
             Some(home) if home.get_type().is_text() => home.cast_to(DataType::Text),
-            _ => expose_source_home(&mut self.factory, &mut plan, &exprs[0])?,
+            _ => expose_factor_home(
+                &mut self.factory,
+                &self.replicated_tables,
+                &mut plan,
+                &exprs[0],
+                &exprs[2],
+            )?,
         });
         if self.barrier.is_restricted {
             plan = self.guard_restricted_view(&name, plan)?;
@@ -80,7 +86,9 @@ impl Binder<'_> {
         let stored_keys = [factor_id, variables, states].map(|expr| find_source(expr.as_column()?));
         let columns =
             stored_keys.into_iter().chain([Some(stored_weight.clone())]).collect::<Option<_>>()?;
-        find_source(home.as_column()?).filter(|column| column.0 == ScanColumn::HomeName)?;
+        if !(self.replicated_tables.contains(&source.table) && home.is_constant()) {
+            find_source(home.as_column()?).filter(|column| column.0 == ScanColumn::HomeName)?;
+        }
         let (scan, stored_weight) = (Scan { columns, ..source.clone() }, stored_weight.1.to_expr());
         if predicate.is_true() && *weight == stored_weight {
             return Some(FactorSource::Stored { scan, changes: None });

@@ -57,7 +57,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cutwise_algebra::Plan;
 use cutwise_expression::Resolver;
 use cutwise_runtime::{Reservation, check_cancellation, create_scratch_reservation};
-use cutwise_types::{DataType, Error, Result, SqlState, TimeZone};
+use cutwise_types::{DataType, Error, Result, SqlState, TableId, TimeZone};
 
 use crate::normalize::normalize_plan;
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error};
@@ -148,6 +148,8 @@ struct Binder<'a> {
     reads_temporary_table: bool,
     /// Whether the rows that are being bound are the entries of a factor model.
     is_in_factor_model: bool,
+    /// Those that the statement scans.
+    replicated_tables: BTreeSet<TableId>,
     barrier: ViewBarrier,
     /// Present while the text of a view is searched for a relation.
     references: Option<view_renaming::RelationReferences>,
@@ -177,6 +179,7 @@ impl<'a> Binder<'a> {
             is_in_definition: false,
             reads_temporary_table: false,
             is_in_factor_model: false,
+            replicated_tables: BTreeSet::new(),
             barrier: ViewBarrier::default(),
             references: None,
             nesting_depth: 0,

@@ -229,8 +229,9 @@ impl Binder<'_> {
         is_all: bool,
         query: &ast::Query,
     ) -> Result<Expr> {
-        let left = self.bind_row(left)?;
+        // As in PostgreSQL, the subquery is the first to give a type to a parameter.
         let mut plan = self.bind_subquery(query)?;
+        let left = self.bind_row(left)?;
         if let [(_, value)] = &left[..]
             && matches!((operator, is_all), ("=", false) | ("<>", true))
             && value.get_type() == Some(&DataType::Text)

@@ -215,6 +215,7 @@ impl Binder<'_> {
     pub(super) fn build_scan(&mut self, table: &TableSchema) -> (Scan, Scope) {
         let mut homes = table.pinned_nodes.clone().unwrap_or_else(|| self.context.get_nodes());
         if table.is_replicated() {
+            self.replicated_tables.insert(table.id);
             homes = NodeSet::single(self.context.get_current_node());
         } else if self.context.is_local_scope() {
             let nodes = NodeSet::single(self.context.get_current_node());

@@ -27,12 +27,9 @@ impl ConstantErrors {
     }
 
     pub fn fold_expression(self, expr: &mut Expr) -> Result<()> {
-        /// The SQLSTATE class of data exceptions.
-        const DATA_EXCEPTION: &str = "22";
         match fold_constants(expr.clone()) {
             Ok(folded) => *expr = folded,
-            Err(error)
-                if self == Self::Deferred && error.state.as_str().starts_with(DATA_EXCEPTION) => {}
+            Err(_) if self == Self::Deferred => {}
             Err(error) => return Err(error),
         }
         Ok(())

@@ -93,6 +93,8 @@ fn parameter_types_are_inferred_from_their_context() {
             "boolean, date, interval",
         ),
         ("SELECT $1 IN (SELECT id FROM meters)", "integer"),
+        ("SELECT $1 IN (SELECT id FROM meters WHERE factor = $1)", "double precision"),
+        ("SELECT $1 < ALL (SELECT factor FROM meters WHERE id = $1)", "integer"),
         ("INSERT INTO readings (day, meter) VALUES ($1, $2)", "date, integer"),
         ("INSERT INTO readings SELECT id, $1 FROM meters", "date"),
         ("UPDATE meters SET factor = $1 WHERE cutwise_node = $2", "double precision, text"),
