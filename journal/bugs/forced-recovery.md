@@ -281,9 +281,11 @@ Found by the independent tester of the fix for resumed processes, a model.
 Found by independent testers, models, on running nodes.
 
 - **Repeated diverged rows:** their id derives from the row counts of the tables that still exist, so a `DROP TABLE` changes it.
+  Fixed: a small file has a hash of each table's saved rows (`diverged_rows_are_not_offered_again_after_the_drop_of_another_table`). A total row count in the log needs no file, but
+  a `DROP` could then hide rows that a second recovery has lost.
 - **Removed homes:** a former replica frees its rows only after a reply of a current copy, and a removed home has none.
 - **Full voters:** the disk reserve has 256 KiB for the catalog files, which are rewritten whole.
-- **Fix:** not attempted.
+- **Fix:** not attempted for the last two.
 - **Cost:** none.
 
 ## An unforced removal hid the rows of a disk that returned later

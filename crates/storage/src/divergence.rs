@@ -24,6 +24,7 @@ use crate::local::state::Role;
 use crate::protocol::Request;
 use deletions::fetch_deleted_rows;
 pub use files::{DivergedCopy, DivergenceKind};
+use files::{read_saved_part_ids, write_saved_part_ids};
 
 /// The readable rows of a [`DivergedCopy`].
 pub struct DivergedRows {
@@ -124,13 +125,24 @@ pub(crate) async fn save_diverged_rows(
     }
     let (disk, home) = (Arc::clone(&context.disk), copy.home);
     let deletions_id = xxh3_64(&encode_message(&(context.node, position)));
+    let hash_part = |part| xxh3_64(&encode_message(&(position, part)));
+    let part_ids = Vec::from_iter(row_counts.iter().map(|&part| (part.0, hash_part(Some(part)))));
+    let deletions_part_id = has_lost_entries.then(|| hash_part(None));
     run_blocking(move || {
-        if has_lost_entries {
+        // `id` also changes if one of the tables is dropped, which must not repeat the others' rows.
+        let saved_ids = read_saved_part_ids(&*disk, home)?;
+        for (table, _) in part_ids.iter().filter(|(_, id)| saved_ids.contains(id)) {
+            rows.tables.remove(table);
+        }
+        if deletions_part_id.is_some_and(|id| !rows.tables.is_empty() || !saved_ids.contains(&id)) {
             let deletions =
                 DivergedCopy { home, id: deletions_id, kind: DivergenceKind::Deletions };
             deletions.write_files(&*disk, &fragment.strip_rows())?;
         }
-        DivergedCopy { home, id, kind: DivergenceKind::Insertions }.write_files(&*disk, &rows)
+        DivergedCopy { home, id, kind: DivergenceKind::Insertions }.write_files(&*disk, &rows)?;
+        let ids = part_ids.iter().map(|&(_, id)| id).chain(deletions_part_id);
+        write_saved_part_ids(&*disk, home, ids);
+        Ok(())
     })
     .await?;
     copy.update_state(|state| {

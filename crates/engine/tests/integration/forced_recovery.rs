@@ -665,6 +665,24 @@ async fn import_that_is_repeated_after_schema_changes_keeps_the_rows_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn diverged_rows_are_not_offered_again_after_the_drop_of_another_table() {
+    let cluster = start_grid().await;
+    retry_statement(&cluster, READER, "CREATE TABLE notes (id INTEGER)").await;
+    let lost_write =
+        "INSERT INTO notes VALUES (7); DELETE FROM events; INSERT INTO events VALUES (5)";
+    lose_write(&cluster, lost_write).await;
+    cluster.start_node(FIRST).await.unwrap();
+    sleep(10 * SECOND).await;
+    check_script(&cluster, "7: ALTER CLUSTER ACKNOWLEDGE LOSS 's004' => ALTER CLUSTER").await;
+    assert_eq!(summarize_tables(&cluster, "events_d%").await, ["1|1", "1|5"]);
+    let query = "SELECT table_name FROM cutwise.tables WHERE table_name <> 'events'";
+    let names = retry_statement(&cluster, READER, query).await;
+    retry_statement(&cluster, READER, &format!("DROP TABLE {}", names.join(", "))).await;
+    sleep(150 * SECOND).await;
+    assert_eq!(retry_statement(&cluster, READER, query).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn returning_disk_keeps_its_rows_of_a_table_that_was_copied_and_then_dropped() {
     let cluster = start_grid().await;
     lose_write(&cluster, "INSERT INTO events VALUES (5)").await;

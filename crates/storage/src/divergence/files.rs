@@ -147,6 +147,25 @@ impl DivergedCopy {
     }
 }
 
+fn get_part_ids_name(home: NodeId) -> String {
+    format!("saved-{}.ids", home.0)
+}
+
+/// Returns the hashes that identify the deletions, and each table's insertions, that were last saved
+/// from the copy of `home`. A damaged hash matches nothing, so its rows are saved again.
+pub(super) fn read_saved_part_ids(disk: &dyn Disk, home: NodeId) -> Result<Vec<u64>> {
+    let content = disk.read_recoverable_file(&get_part_ids_name(home))?.unwrap_or_default();
+    Ok(content.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes)).collect())
+}
+
+/// Must follow the files of those parts. After a failure they may be saved a second time.
+pub(super) fn write_saved_part_ids(disk: &dyn Disk, home: NodeId, ids: impl Iterator<Item = u64>) {
+    let content = Vec::from_iter(ids.flat_map(u64::to_le_bytes));
+    if let Err(error) = disk.replace_file(&get_part_ids_name(home), &content) {
+        tracing::warn!(%error, "cannot record which diverged rows were saved");
+    }
+}
+
 /// Returns `None` for an absent or damaged file.
 fn read_log(disk: &dyn Disk, name: &str) -> Result<Option<Vec<Record>>> {
     let (records, _) =
