@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_query::{QueryRequest, format_node_names};
 use cutwise_topology::Topology;
@@ -17,6 +18,7 @@ use cutwise_types::{Error, NodeId, NodeSet, SqlState, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::query::loss_warnings::list_scanned_homes;
 use crate::query::unavailable_homes::track_unavailable_homes;
 use crate::{Node, Session};
 
@@ -119,15 +121,18 @@ impl Session {
     /// does not prune, as under `OR`, filters rows that were read from a replica or a returned node.
     pub(crate) fn add_omission_notices(&mut self) {
         let (selection, topology) = (&self.binding.node_selection, &self.binding.catalog.topology);
-        let Some(seen_nodes) = selection.find_seen_nodes() else { return };
-        let pruned_homes = selection.pruned_homes.lock().difference(&seen_nodes.readable);
+        let Some(seen_nodes) = selection.find_seen_nodes().filter(|_| !selection.is_routed) else {
+            return;
+        };
+        let scanned_homes = selection.scanned_homes.lock().clone();
+        let pruned_homes =
+            selection.pruned_homes.lock().difference(&seen_nodes.readable.union(&scanned_homes));
         let selected_homes =
             match self.names_column("has_current_copy") && !self.names_column("is_readable") {
                 true => &seen_nodes.with_current_copy,
                 false => &seen_nodes.readable,
             };
-        let filtered_homes =
-            selection.scanned_homes.lock().difference(selected_homes).difference(&pruned_homes);
+        let filtered_homes = scanned_homes.difference(selected_homes);
         let notices = [
             (pruned_homes, "left out"),
             (filtered_homes, "a condition on cutwise.nodes may have left out"),
@@ -155,6 +160,11 @@ impl NodeSelection {
     pub fn record_pruned_homes(&self, table: TableId, homes: &NodeSet) {
         self.pruned_tables.lock().insert(table);
         self.pruned_homes.lock().extend(homes.iter());
+    }
+
+    /// `plan` runs on this node or in a remote session.
+    pub fn record_scanned_homes(&self, plan: &Plan) {
+        self.scanned_homes.lock().extend(list_scanned_homes(plan).iter());
     }
 
     pub fn with_excluded_homes(excluded_homes: ExcludedHomes) -> Self {
@@ -229,9 +239,8 @@ impl NodeSelection {
         request: &QueryRequest,
     ) -> impl Future<Output = Error> + use<> {
         let watch = self.find_seen_nodes().map(|nodes| {
-            let homes: NodeSet =
-                request.plan.list_scans().iter().flat_map(|scan| scan.homes.iter()).collect();
-            self.scanned_homes.lock().extend(homes.iter());
+            self.record_scanned_homes(&request.plan);
+            let homes = list_scanned_homes(&request.plan);
             let copied_homes = homes.intersection(&nodes.with_current_copy);
             (homes.intersection(&nodes.readable), copied_homes, node.clone())
         });

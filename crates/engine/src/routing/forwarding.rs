@@ -235,6 +235,9 @@ impl Session {
         let context = self.describe_routed_write(home, &operation);
         let channel =
             self.obtain_channel(home).await.map_err(|error| error.add_context(&context))?;
+        if let Operation::Modify { plan, .. } | Operation::Query(plan) = &operation {
+            self.binding.node_selection.record_scanned_homes(plan);
+        }
         let earlier_tables = self.transaction.writes.routed_tables.clone();
         loop {
             let step = self.build_step(operation.clone(), is_last)?;

@@ -296,6 +296,30 @@ async fn routed_statement_keeps_a_failed_home_that_has_a_current_copy() {
     cluster.get_pause_switch(NodeId(9)).set_paused(true);
     let script = "0: UPDATE readings SET meter_id = (SELECT sum(kw) FROM current_readings) WHERE cutwise_node = 's003' RETURNING meter_id => [1023]";
     check_script(&cluster, script).await;
+
+    sleep(Duration::from_secs(3)).await;
+    let mut session = cluster.open_session(NodeId(0));
+    for (source, expected, expected_notice) in [
+        ("current_readings", "[1023]", None),
+        ("live_readings", "[511]", Some("left out")),
+        (
+            "readings WHERE kw < 0 OR cutwise_node IN (SELECT node FROM cutwise.nodes WHERE is_readable)",
+            "[511]",
+            Some("a condition on cutwise.nodes may have left out"),
+        ),
+    ] {
+        for home in ["s000", "s003"] {
+            let text = format!(
+                "UPDATE readings SET meter_id = (SELECT sum(kw) FROM {source}) WHERE cutwise_node = '{home}' RETURNING meter_id"
+            );
+            assert_eq!(run_statement(&mut session, &text).await, expected);
+            let mut notices = session.take_notices();
+            notices.retain(|notice| notice.contains("left out"));
+            let expected =
+                expected_notice.map(|cause| format!("{cause} the unreadable nodes s009"));
+            assert_eq!(notices, Vec::from_iter(expected), "{text}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
