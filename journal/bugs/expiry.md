@@ -141,3 +141,14 @@ Found by the independent writes tester, a model (`writes_rename_stops_expiry.py`
 **Test.** `renamed_initial_table_with_a_short_retention_expires`.
 
 **Cost.** None in availability. Its time was not measured.
+
+## A retried TRUNCATE cannot deadlock with expiry
+
+A model suspected this from reading the code. A deadlock needs a session that holds a table's deletion lock and waits for its expiry lock, because expiry only tries the latter and then waits for the former.
+
+| Who waits for the expiry lock | Why it has no deletion lock |
+| --- | --- |
+| A deletion of all rows in a longer transaction | Only a statement that is a whole transaction is retried, and only a retry takes that lock |
+| A home's part of a write to several homes | Its session releases its retry locks before it computes the rows |
+
+- **Test:** `retried_deletions_of_all_rows_do_not_deadlock_with_expiry`. No code changed.

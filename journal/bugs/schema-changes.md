@@ -179,7 +179,8 @@ commit was rejected, because it could deadlock with the name locks of DDL.
 - **Failed attempt:** A background task released the fragments within 10 s, assuming that no client had been told of a success. The next
   independent tester, a model, refuted that: the error says "committed, but", and a row that a cut-off home acknowledged afterwards was
   freed. The fix was undone, because a leftover table is documented and loses nothing.
-- **Tests:** `row_acknowledged_after_an_interrupted_drop_is_kept`, and `known_bug_interrupted_drop_leaves_a_table_behind`.
+- **Fix:** A commit that is cancelled or times out releases the fragments of the confirming homes before it returns its error, for at most 1 s. Only a crash of its node still leaves the table.
+- **Tests:** `drop_that_times_out_leaves_no_table_behind`, which failed before the fix, `row_acknowledged_after_an_interrupted_drop_is_kept`, and `known_bug_interrupted_drop_leaves_a_table_behind`.
 
 ## ADD PRIMARY KEY with RENAME COLUMN failed beside a writer
 

@@ -40,6 +40,7 @@ impl Session {
         writes.ddl.changes.extend(writes.list_refills());
         let mut registration = CommitRegistration::new(&self.node);
         let id = registration.id;
+        progress.schema_transaction_id = Some(id);
         let buffered_writes = self.transaction.writes.tables.clone();
         let is_distributed = self.is_distributed();
         let staged_writes = match is_distributed {

@@ -1,16 +1,39 @@
-//! Names the nodes that lack a committed change which does not wait for them.
+//! Propagates a committed change that does not wait for every node, and names the nodes that lack it.
+
+use std::time::Duration;
 
 use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot};
 use cutwise_cluster::{describe_kept_table, release_dropped_tables};
 use cutwise_query::format_node_names;
 use cutwise_types::{NodeSet, Result};
+use tokio::time::timeout;
 
 use crate::Session;
 use crate::access::role_leases::wait_for_lease_expiry;
+use crate::writes::commit::Progress;
 
 const ACCESS: &str = "roles and privileges";
 
+/// How long the release of dropped tables may delay the error of an interrupted commit.
+const INTERRUPTED_DROP_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl Session {
+    /// Frees the tables that a failed commit has dropped nevertheless. That must precede its error,
+    /// after which the client may know of the `DROP`.
+    pub(crate) async fn finish_interrupted_drop(&self, progress: &Progress) {
+        let mut changes = self.transaction.writes.ddl.changes.iter();
+        let drops_table = changes.any(|change| matches!(change, CatalogChange::DropTable { .. }));
+        let may_have_dropped = drops_table && (progress.is_in_flight || progress.is_committed);
+        let Some(id) = progress.schema_transaction_id.filter(|_| may_have_dropped) else { return };
+        let release_tables = async {
+            let mut snapshots = self.node.catalog.watch_snapshot();
+            let catalog = snapshots.wait_for(|catalog| !catalog.list_dropped_tables(id).is_empty());
+            let version = catalog.await.ok()?.version;
+            release_dropped_tables(&self.node, id, version).await.ok()
+        };
+        let _ = timeout(INTERRUPTED_DROP_TIMEOUT, release_tables).await;
+    }
+
     /// Returns when every reachable node has `version`, which includes the transaction
     /// `transaction_id`, and tells the client of the other nodes.
     pub(crate) async fn propagate_transaction(

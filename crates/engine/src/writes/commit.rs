@@ -28,6 +28,8 @@ pub struct Progress {
     /// Whether the change that commits the transaction has left this session and may be applied.
     pub is_in_flight: bool,
     pub is_committed: bool,
+    /// That of its changes to the catalog.
+    pub schema_transaction_id: Option<u64>,
 }
 
 /// The changes of one table, whose large parts a replica has.
@@ -50,6 +52,9 @@ impl Session {
                 result = Box::pin(self.commit_writes(&mut progress)) => result,
                 error = interruption => Err(error),
             };
+            if result.is_err() {
+                Box::pin(self.finish_interrupted_drop(&progress)).await;
+            }
             result = result.map_err(|error| self.classify_commit_error(error, &progress));
         }
         let transaction = std::mem::take(&mut self.transaction);

@@ -134,6 +134,23 @@ async fn known_bug_interrupted_drop_leaves_a_table_behind() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn drop_that_times_out_leaves_no_table_behind() {
+    for request in ["DROP TABLE regions", "DROP TABLE regions; INSERT INTO counters VALUES (1)"] {
+        for timeout_ms in (1..).step_by(9) {
+            let cluster = start_cluster().await;
+            check_script(&cluster, "1: INSERT INTO regions VALUES ('north') => INSERT 0 1").await;
+            let request = format!("SET statement_timeout = {timeout_ms}; {request}");
+            if cluster.run_sql(NodeId(0), &request).await.is_ok() {
+                break;
+            }
+            sleep(3 * SECOND).await;
+            let script = "2: SELECT 1 FROM cutwise.tables WHERE table_name LIKE '%dropped%' => []";
+            check_script(&cluster, script).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn foreign_key_does_not_outlive_the_table_that_it_references() {
     check_on_new_cluster(
         "0: CREATE TABLE uses (id INTEGER REFERENCES counters) => CREATE TABLE

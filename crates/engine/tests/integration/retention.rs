@@ -6,8 +6,8 @@ use cutwise_catalog::CatalogChange;
 use cutwise_engine::{NodeConfig, TestCluster};
 use cutwise_storage::Disk;
 use cutwise_topology::Topology;
-use cutwise_types::{MICROSECONDS_PER_DAY, NodeId};
-use tokio::time::{Instant, sleep};
+use cutwise_types::{MICROSECONDS_PER_DAY, NodeId, SqlState};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{check_on_new_cluster, check_script};
 use crate::healing::run_blackout;
@@ -291,6 +291,29 @@ async fn updates_of_an_expired_row_do_not_postpone_expiry() {
         assert!(start_time.elapsed() < EXPIRY_TIME, "the rows have not expired");
     }
     check_script(&cluster, "4: SELECT id FROM events => []").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retried_deletions_of_all_rows_do_not_deadlock_with_expiry() {
+    let cluster = &start_triangle(SCHEMA).await;
+    let end_time = Instant::now() + EXPIRY_TIME;
+    let requests = [
+        "INSERT INTO events VALUES (1, '2020-01-01'), (2, now())",
+        "UPDATE events SET id = id + 1",
+        "DELETE FROM events",
+        "SET cutwise.scope = 'local'; TRUNCATE events",
+        "SET cutwise.scope = 'local'; TRUNCATE events; INSERT INTO events VALUES (3, '2020-01-01')",
+    ];
+    let run_requests = async |request: &str| {
+        while Instant::now() < end_time {
+            let request = timeout(Duration::from_secs(10), cluster.run_sql(NodeId(0), request));
+            if let Err(error) = request.await.expect("no statement waits for ever") {
+                assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE, "{error}");
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    futures::future::join_all(requests.map(run_requests)).await;
 }
 
 const TWO_TIMES_SCHEMA: &str =
