@@ -67,10 +67,6 @@ impl Registrations {
             self.entries = Arc::new(self.entries.merge(&entries));
         }
     }
-
-    pub fn list_unknown_keys(&self, known: &KnownKeys) -> KeySet {
-        self.confirmed.difference(known).union(&known.find_unknown(&self.unconfirmed))
-    }
 }
 
 impl RankKeys {
