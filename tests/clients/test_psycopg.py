@@ -169,3 +169,14 @@ def test_client_that_stops_reading_is_disconnected(dsn):
         with pytest.raises(ConnectionError):
             client.sendall(b"H\0\0\0\4" * 10_000_000)
     connection.close()
+
+
+def test_changed_result_type_names_the_routine_that_makes_drivers_prepare_again(dsn):
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        connection.execute("CREATE TABLE widened (id int)")
+        connection.execute("PREPARE all_columns AS SELECT * FROM widened")
+        connection.execute("ALTER TABLE widened ADD note text")
+        with pytest.raises(errors.FeatureNotSupported) as failure:
+            connection.execute("EXECUTE all_columns")
+        assert failure.value.diag.source_function == "RevalidateCachedQuery"
+        connection.execute("DROP TABLE widened")
