@@ -6,7 +6,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use cutwise_runtime::trace::MessageKey;
 use cutwise_runtime::{MemoryBudget, Reservation};
-use cutwise_types::{NodeId, Result, combine_hashes};
+use cutwise_types::{Error, NodeId, Result, combine_hashes};
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, Serializer};
@@ -109,11 +109,16 @@ impl Mailbox {
         let mut state = self.0.lock();
         let channel = state.open_channel(&message.channel);
         let (index, wakers) = (channel.index, std::mem::take(&mut channel.wakers));
+        let key = (index, message.source, message.sequence);
+        // Ranks are not deterministic, so the messages of two runs must never be mixed.
+        if state.messages.get(&key).is_some_and(|(first, ..)| first.payload != message.payload) {
+            return Err(Error::internal(format!(
+                "rank {} sent two different messages with sequence number {} on {:?}",
+                message.source.0, message.sequence, message.channel
+            )));
+        }
         if message.sequence >= state.get_next_sequence(index, message.source) {
-            state.messages.insert(
-                (index, message.source, message.sequence),
-                (message, Instant::now(), reservation),
-            );
+            state.messages.insert(key, (message, Instant::now(), reservation));
         }
         wakers.into_iter().for_each(Waker::wake);
         Ok(())
@@ -186,6 +191,15 @@ mod tests {
         mailbox.deliver_message(create_message(1), &memory).unwrap();
         drop(mailbox);
         assert_eq!(memory.get_used_bytes(), 0);
+    }
+
+    #[test]
+    fn a_duplicate_with_another_payload_is_an_error() {
+        let mailbox = Mailbox::default();
+        deliver_sequence(&mailbox, 0);
+        let other = Message { payload: Bytes::from_static(&[1; 1000]), ..create_message(0) };
+        let error = mailbox.deliver_message(other, &MemoryBudget::unlimited()).unwrap_err();
+        assert_eq!(error.state, cutwise_types::SqlState::INTERNAL);
     }
 
     #[test]

@@ -230,7 +230,11 @@ impl CopyState {
     /// Appends `entry`. Whatever a query reads on a candidate must be on two disks. Two candidates
     /// can ensure that by themselves, so they get the entry during the home's sync, unless its disk
     /// still lacks the last configuration: a restarted home must know who may have its entries.
+    ///
+    /// Panics unless the caller has passed [`super::check_writable`] without awaiting since. A write in
+    /// another phase could follow a seal, or take row ids that another incarnation has used.
     pub fn handle_write(&mut self, entry: Entry) -> Position {
+        assert_eq!(self.get_home().phase, HomePhase::Active, "only an active home takes writes");
         let peers = self.get_home().peers.iter();
         let is_released = peers.filter(|peer| peer.is_connected && !peer.is_disk_full).count() > 1
             && self.count_pending_bytes() + entry.encoded_bytes <= MAX_UNSYNCED_SENT_BYTES
@@ -239,7 +243,7 @@ impl CopyState {
         if self.pending.is_empty() {
             self.get_home_mut().pings.handle_write(Instant::now());
         }
-        let position = self.append_pending(Arc::new(entry));
+        let position = self.append_entry(entry);
         if let Some(pending) = self.pending.back_mut() {
             pending.release_time = is_released.then(Instant::now);
         }
@@ -400,8 +404,48 @@ impl CopyState {
     }
 
     /// No entry follows a configuration until it is confirmed.
+    fn append_entry(&mut self, entry: Entry) -> Position {
+        assert!(!self.has_pending_configuration(), "an entry follows an unconfirmed configuration");
+        self.append_pending(Arc::new(entry))
+    }
+
     fn append_configuration(&mut self, change: Change) {
-        self.append_pending(Arc::new(Entry::from(change)));
+        self.append_entry(Entry::from(change));
         self.mark_synced_entries();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_disk::MemoryDisk;
+
+    use super::*;
+    use crate::local::segment_files::SegmentFiles;
+
+    /// Returns a home whose first incarnation the candidate has confirmed.
+    fn create_active_home() -> CopyState {
+        let segments = SegmentFiles::new(NodeId(0), Arc::new(MemoryDisk::default()));
+        let mut state = CopyState::new(segments, Role::Home(HomeState::default()));
+        state.handle_reconciliation(vec![NodeId(1)], 0, 0);
+        state.get_home_mut().peers[0].acknowledged = state.get_last_position();
+        state.handle_sync();
+        assert_eq!(state.handle_write(Change::Write(Vec::new()).into()).sequence, 2);
+        state
+    }
+
+    #[test]
+    #[should_panic(expected = "left: Suspended")]
+    fn a_sealed_home_appends_no_write() {
+        let mut state = create_active_home();
+        state.handle_seal();
+        state.handle_write(Change::Write(Vec::new()).into());
+    }
+
+    #[test]
+    #[should_panic(expected = "an entry follows an unconfirmed configuration")]
+    fn no_write_follows_an_unconfirmed_candidate_list() {
+        let mut state = create_active_home();
+        state.handle_candidate_change(vec![NodeId(2)]);
+        state.handle_write(Change::Write(Vec::new()).into());
     }
 }
