@@ -17,7 +17,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -225,6 +225,20 @@ def fill_cluster(cluster: Cluster) -> None:
         )
 
 
+def record_refused_changes(cluster: Cluster) -> None:
+    """Leaves errors in the voters' files, which get a snapshot after 32 catalog changes."""
+
+    def create_table(node_index: int, name: str) -> None:
+        with suppress(
+            psycopg.errors.DuplicateTable, psycopg.errors.SerializationFailure
+        ):
+            cluster.run_sql(node_index, f"CREATE TABLE {name} (id INTEGER)")
+
+    with ThreadPoolExecutor(len(NODES)) as executor:
+        for name in (f"contested_{number}" for number in range(40)):
+            list(executor.map(create_table, range(len(NODES)), [name] * len(NODES)))
+
+
 def use_later_features(cluster: Cluster) -> dict[str, str]:
     """Returns the query of each feature that the cluster's release has."""
     queries = {}
@@ -250,6 +264,7 @@ def check_release(
     bundle, data_directory = directory / "bundle", directory / "data"
     write_bundle(bundle)
     with run_cluster(old_binary, bundle, data_directory, base_port) as cluster:
+        record_refused_changes(cluster)
         fill_cluster(cluster)
         features = use_later_features(cluster)
         expected = cluster.read_answers(QUERIES + list(features.values()))

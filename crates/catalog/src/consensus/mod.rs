@@ -7,6 +7,7 @@ mod network;
 mod recovery;
 mod state_machine;
 mod store;
+mod stored_error;
 mod voter;
 
 use cutwise_types::NodeId;

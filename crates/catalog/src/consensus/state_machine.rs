@@ -12,6 +12,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, SnapshotMeta};
 use serde::{Deserialize, Serialize};
 
 use super::store::{LogId, VoterStore};
+use super::stored_error::StoredError;
 use super::{Outcome, Proposal, ProposalId, RaftTypes};
 use crate::genesis::GENESIS_VERSION;
 use crate::history::History;
@@ -28,7 +29,7 @@ pub(super) struct AppliedState {
     pub membership: StoredMembershipOf<RaftTypes>,
     /// It may lag behind the flooded snapshot of this node.
     pub catalog: Arc<CatalogSnapshot>,
-    outcomes: VecDeque<(ProposalId, Outcome)>,
+    outcomes: VecDeque<(ProposalId, Result<u64, StoredError>)>,
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
     cluster_id: Option<ClusterId>,
 }
@@ -45,7 +46,8 @@ impl AppliedState {
     }
 
     pub fn find_outcome(&self, id: ProposalId) -> Option<Outcome> {
-        self.outcomes.iter().find(|(applied_id, _)| *applied_id == id).map(|entry| entry.1.clone())
+        let (_, outcome) = self.outcomes.iter().find(|(applied_id, _)| *applied_id == id)?;
+        Some(outcome.clone().map_err(StoredError::into_error))
     }
 
     pub fn apply_proposal(&mut self, proposal: &Proposal) -> Outcome {
@@ -60,7 +62,7 @@ impl AppliedState {
         if outcomes.len() == MAX_RETAINED_OUTCOMES {
             outcomes.pop_front();
         }
-        outcomes.push_back((proposal.id, outcome.clone()));
+        outcomes.push_back((proposal.id, outcome.clone().map_err(StoredError::from_error)));
         outcome
     }
 
