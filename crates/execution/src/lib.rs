@@ -9,7 +9,7 @@ mod program;
 mod recursion;
 mod stage;
 
-pub use exchange::{ObservedSizes, RankSizes, SHARED_ROWS_CONTEXT, SizeLog};
+pub use exchange::{ObservedSizes, RankSizes, SizeLog};
 pub use executor::RankExecutor;
 pub use export::{ExportProgress, ExportStore, ResultStorage, SpooledRows, is_gather};
 pub use program::{

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use cutwise_execution::SHARED_ROWS_CONTEXT;
 use cutwise_job::{Failure, Feedback, Stale};
-use cutwise_types::{Error, Numeric, SqlState, TableId};
+use cutwise_types::{Error, RetryCause, SqlState, TableId};
 
 /// Above this many pending keys, the first attempt waits for a new epoch instead of broadcasting
 /// them. Each such wait multiplies the limit by `PENDING_LIMIT_GROWTH`.
@@ -77,7 +76,7 @@ impl PlanFeedback {
             SqlState::OUT_OF_RANGE | SqlState::DATETIME_OVERFLOW => {
                 // Partial sums of integers have a wider type, so they do not overflow.
                 let may_be_partial_sum = error.state == SqlState::DATETIME_OVERFLOW
-                    || error.message.contains(&Numeric::create_overflow_error().message);
+                    || error.retry_cause == Some(RetryCause::NumericOverflow);
                 std::mem::take(&mut self.allows_speculative_arithmetic)
                     || may_be_partial_sum && std::mem::take(&mut self.allows_eager_aggregation)
             }
@@ -91,7 +90,7 @@ impl PlanFeedback {
             }
             SqlState::TOO_MANY_PAIRS | SqlState::OUT_OF_MEMORY => {
                 std::mem::take(&mut self.allows_optimistic_plan)
-                    || error.message.contains(SHARED_ROWS_CONTEXT)
+                    || error.retry_cause == Some(RetryCause::SharedRowsExceedMemory)
                         && std::mem::take(&mut self.allows_key_locality)
             }
             SqlState::PREFIX_EXHAUSTED => {

@@ -126,18 +126,20 @@ pub struct Error {
     pub state: SqlState,
     pub message: String,
     pub restricted_detail: Option<Box<RestrictedDetail>>,
-    /// It describes the statement of the node that raised the error, and so does not cross links.
-    #[serde(skip)]
     pub retry_cause: Option<RetryCause>,
 }
 
-/// Why a statement that has failed before any lasting effect may succeed if it is bound again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Why another binding or another plan may avoid an error, where its [`SqlState`] does not tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RetryCause {
     /// The catalog has changed since the binding. The session binds the statement again.
     OutdatedBinding,
     /// A prepared statement now has other result types. The client must prepare it again.
     ChangedResultType,
+    /// The value may be a partial sum that a plan without eager aggregation does not compute.
+    NumericOverflow,
+    /// The rows whose keys are on several nodes exceed memory. Other exchanges can spill.
+    SharedRowsExceedMemory,
 }
 
 /// Stored values that only a reader of `table` may see. Displaying the error leaves them out.

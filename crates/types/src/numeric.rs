@@ -7,7 +7,7 @@ use dashu_base::{BitTest, DivRem, Sign, UnsignedAbs};
 use dashu_int::{IBig, UBig};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, SmallNumeric, SqlState};
+use crate::{Error, Result, RetryCause, SmallNumeric, SqlState};
 
 /// The value `mantissa / 10^scale`. As in PostgreSQL, `scale` is the number of digits displayed.
 ///
@@ -145,6 +145,7 @@ impl Numeric {
 
     pub fn create_overflow_error() -> Error {
         Error::new(SqlState::OUT_OF_RANGE, "value overflows numeric format")
+            .with_retry_cause(RetryCause::NumericOverflow)
     }
 
     /// Rounds to PostgreSQL's maximum scale, and rejects more than its maximum of integer digits.

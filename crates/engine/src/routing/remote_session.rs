@@ -48,7 +48,8 @@ impl Session {
             // Even an implicit transaction must not continue without the writes that it has lost.
             self.transaction.status = TransactionStatus::Failed;
         }
-        StepReply::Finished(result)
+        // The transaction has failed here, so the client's node must not bind the statement again.
+        StepReply::Finished(result.map_err(|error| Error { retry_cause: None, ..error }))
     }
 
     async fn apply_step(

@@ -29,7 +29,7 @@ use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_job::{Failure, JobResult};
 use cutwise_operators::{Relation, RowSource, combine_batches};
-use cutwise_types::{Batch, NodeSet, Result, SqlState};
+use cutwise_types::{Batch, NodeSet, Result, RetryCause, SqlState};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::chunks::estimate_sorted_bytes;
@@ -43,8 +43,7 @@ pub use self::sizes::{ObservedSizes, RankSizes, SizeLog};
 use crate::interpreter::Interpreter;
 use crate::stage::{OutputSize, Overflow, SpilledBlock, Stage, StageOutput, StageOutputs};
 
-/// Marks a lack of memory that a plan with only spilling exchanges may avoid.
-pub const SHARED_ROWS_CONTEXT: &str = "exchanging the rows whose keys are on several nodes";
+const SHARED_ROWS_CONTEXT: &str = "exchanging the rows whose keys are on several nodes";
 /// The estimates leave out the headers of a batch, which exceed its values if it has few rows.
 const HEADER_BYTES_PER_COLUMN: u64 = 8;
 const MIN_ABORT_DELAY: Duration = Duration::from_millis(20);
@@ -78,6 +77,7 @@ impl Interpreter<'_> {
         let holds_rows = uses_holder_index(&exchange.kind);
         match self.exchange_rows(stage, exchange, inputs, communicator).await {
             Err(Failure::Error(error)) if holds_rows && error.state == SqlState::OUT_OF_MEMORY => {
+                let error = error.with_retry_cause(RetryCause::SharedRowsExceedMemory);
                 Err(error.add_context(SHARED_ROWS_CONTEXT).into())
             }
             result => result,
