@@ -30,7 +30,7 @@ use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] | topology SEED NODE_COUNT | replicated SEED NODE_COUNT | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | distributed SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst] ... | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] [real_links] [flaps] [SETTING=VALUE ...] | topology SEED NODE_COUNT | replicated SEED NODE_COUNT | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | distributed SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst] ... | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -77,8 +77,8 @@ async fn main() -> Result<()> {
         ["screens", bundle, ref settings @ ..] => {
             screens::measure_screens(bundle.as_ref(), settings).await
         }
-        ["peak", bundle, seconds, ref rates @ ..] => {
-            peak::measure_peak(bundle.as_ref(), seconds.parse()?, rates).await
+        ["peak", bundle, seconds, ref options @ ..] => {
+            peak::measure_peak(bundle.as_ref(), seconds.parse()?, options).await
         }
         ["index", seed, node_count, key_count] => {
             holder_index::measure_index(seed.parse()?, node_count.parse()?, key_count.parse()?)

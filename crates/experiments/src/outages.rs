@@ -1,6 +1,7 @@
-//! Random outages of single nodes that leave every fragment readable.
+//! Random outages of single nodes and links that leave every fragment readable.
 
 use std::cell::RefCell;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -47,6 +48,22 @@ pub async fn inject_outages(cluster: &TestCluster, second_count: u64, seed: u64)
         Ok(1)
     });
     Ok(try_join_all(outages).await?.into_iter().sum())
+}
+
+/// Silences one link for a second in every two. Both of its ends have two other links.
+pub async fn flap_links(cluster: &TestCluster, seed: u64) -> Infallible {
+    let (topology, random) = (&cluster.genesis.topology, &mut ChaCha8Rng::seed_from_u64(seed));
+    let links = topology.get_links().iter().map(|link| [link.source, link.target]);
+    let links = links.filter(|ends| ends.iter().all(|&end| topology.get_neighbours(end).len() > 2));
+    loop {
+        let ends = links.clone().choose(random);
+        for is_blocked in [true, false] {
+            for [first, second] in ends.into_iter().flat_map(|ends| [ends, [ends[1], ends[0]]]) {
+                cluster.network.set_blocked(first, second, is_blocked);
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
 }
 
 fn choose_node(

@@ -14,8 +14,10 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep_until};
 
+use crate::outages::flap_links;
 use crate::query_load::compute_percentiles;
-use crate::trips::{check_answer, open_session, start_cluster};
+use crate::real_links::add_jitter_and_loss;
+use crate::trips::{check_answer, open_session, open_session_with, start_cluster};
 use crate::write_latency::vary_disk_latency;
 
 /// The percentage of the arrivals of each class, as in the scenario `peak`.
@@ -24,9 +26,15 @@ const CLASS_WEIGHTS: [(&str, u32); 5] =
 /// A home recognizes the period of its writes after four. These seconds have no queries and no samples.
 const WARMUP_SECONDS: usize = 5;
 
-/// Runs each of `rates` for `second_count` seconds.
-pub async fn measure_peak(bundle: &Path, second_count: usize, rates: &[&str]) -> Result<()> {
+/// Runs each rate of `arguments` for `second_count` seconds. The others are `real_links`, which adds jitter
+/// and loss, `flaps`, and settings of the form `name=value`.
+pub async fn measure_peak(bundle: &Path, second_count: usize, arguments: &[&str]) -> Result<()> {
     let cluster = &start_cluster(bundle).await?;
+    let rates = arguments.iter().filter_map(|text| text.parse::<usize>().ok()).collect_vec();
+    let settings = &arguments.iter().copied().filter(|text| text.contains('=')).collect_vec();
+    if arguments.contains(&"real_links") {
+        add_jitter_and_loss(&cluster.network, &cluster.genesis.topology, 1);
+    }
     let node_count = cluster.genesis.topology.get_node_count();
     let queries: Vec<Query> = read_records(&bundle.join(QUERIES_FILE))?;
     let queries = queries
@@ -48,19 +56,25 @@ pub async fn measure_peak(bundle: &Path, second_count: usize, rates: &[&str]) ->
     let mut phases = Vec::new();
     for (index, rate) in rates.iter().enumerate() {
         let mut runs = Vec::new();
-        for _ in 0..rate.parse::<usize>()? * second_count {
+        for _ in 0..rate * second_count {
             let (class, _) = CLASS_WEIGHTS.choose_weighted(&mut random, |(_, weight)| *weight)?;
             let query = queries.get(*class).and_then(|queries| queries.choose(&mut random));
             let offset = (index as f64 + random.random::<f64>()) * second_count as f64;
             let query =
                 query.with_context(|| format!("the bundle has no query of class {class}"))?;
-            runs.push(time_query(cluster, query, get_time(WARMUP_SECONDS as f64 + offset)));
+            runs.push(time_query(
+                cluster,
+                query,
+                settings,
+                get_time(WARMUP_SECONDS as f64 + offset),
+            ));
         }
         phases.push(try_join_all(runs));
     }
     let (write_times, outcomes) = tokio::select! {
         biased;
         never = vary_disk_latency(1) => match never {},
+        never = flap_links(cluster, 1), if arguments.contains(&"flaps") => match never {},
         result = async { tokio::try_join!(biased; try_join_all(writes), try_join_all(phases)) } => result?,
     };
     println!("| Queries a second | Refused | p50 | p99 | Writes p50 | p99 |");
@@ -83,10 +97,11 @@ pub async fn measure_peak(bundle: &Path, second_count: usize, rates: &[&str]) ->
 async fn time_query(
     cluster: &TestCluster,
     query: &Query,
+    settings: &[&str],
     time: Instant,
 ) -> Result<Option<Duration>> {
     sleep_until(time).await;
-    match open_session(cluster, &query.node)?.run_sql(&query.sql).await {
+    match open_session_with(cluster, &query.node, settings).await?.run_sql(&query.sql).await {
         Err(error) if error.state == SqlState::OVERLOADED => Ok(None),
         result => {
             check_answer(query, &result?.rows.context("a query has no rows")?)?;

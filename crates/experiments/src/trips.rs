@@ -114,6 +114,19 @@ pub fn open_session(cluster: &TestCluster, name: &str) -> Result<Session> {
     Ok(cluster.open_session(node.with_context(|| format!("the topology has no node {name}"))?))
 }
 
+/// Each of `settings` has the form `name=value`.
+pub async fn open_session_with(
+    cluster: &TestCluster,
+    name: &str,
+    settings: &[&str],
+) -> Result<Session> {
+    let mut session = open_session(cluster, name)?;
+    for setting in settings {
+        session.run_sql(&format!("SET cutwise.{setting}")).await?;
+    }
+    Ok(session)
+}
+
 pub fn check_answer(query: &Query, rows: &ResultSet) -> Result<()> {
     let types = rows.columns.iter().filter_map(|column| Type::from_oid(column.data_type.get_oid()));
     compare_answer(query, &rows.to_text_rows(), &types.collect_vec())
@@ -128,10 +141,7 @@ async fn run_queries(cluster: &TestCluster, queries: &[Query], settings: &[&str]
     let mut ratios = Vec::new();
     for query in queries {
         sleep(QUERY_INTERVAL).await;
-        let mut session = open_session(cluster, &query.node)?;
-        for setting in settings {
-            session.run_sql(&format!("SET cutwise.{setting}")).await?;
-        }
+        let mut session = open_session_with(cluster, &query.node, settings).await?;
         let start_time = Instant::now();
         let rows = match session.run_sql(&query.sql).await {
             Ok(result) => result.rows.context("a query has no rows")?,
