@@ -32,6 +32,9 @@ use crate::{Failure, Fault, JobId, JobNode, JobResult, Program, Stale, is_bindin
 
 /// About the size of a header with its packet.
 const HEADER_BYTES: f64 = 300.0;
+/// A write waits for the longest of the fences that it meets, so an intermittent link counts with about
+/// half of its longest stall. A message meets half a stall on average, and the delay is half of that.
+const STALL_PER_MEAN_DELAY: u32 = 3;
 /// A suspicion may be false, so it ends only a job that is younger than this.
 const MAX_DISCARDED_TIME: Duration = Duration::from_secs(3);
 /// A younger job is not worth the messages that retain its snapshot, and starts again after a fault.
@@ -314,7 +317,9 @@ impl Job<'_> {
             let seconds = link.map_or(0.0, |link| {
                 link.latency.as_secs_f64() + HEADER_BYTES / link.get_bytes_per_second()
             });
-            Duration::from_secs_f64(seconds) + link_state.get_extra_delay(child, parent)
+            let is_intermittent = link_state.is_link_intermittent(child, parent);
+            let factor = if is_intermittent { STALL_PER_MEAN_DELAY } else { 1 };
+            Duration::from_secs_f64(seconds) + factor * link_state.get_extra_delay(child, parent)
         };
         let pin_time = if has_lease_expired { max_lease } else { node.pin_time.get_average() };
         // A single pin is a snapshot by itself.

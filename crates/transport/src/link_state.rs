@@ -189,8 +189,7 @@ impl LinkState {
     pub fn list_slow_links(&self) -> SlowLinks {
         let mut slow_links = SlowLinks::new();
         for (source, target) in self.list_delayed_directions() {
-            let is_intermittent =
-                self.find_delays(source, target).any(|delay| delay.is_intermittent);
+            let is_intermittent = self.is_link_intermittent(source, target);
             let slowdown = LinkSlowdown {
                 rate_share: if is_intermittent { INTERMITTENT_RATE_SHARE } else { 1.0 },
                 extra_latency: self.get_extra_delay(source, target),
@@ -214,6 +213,11 @@ impl LinkState {
         }
         let milliseconds = self.find_delays(first, second).map(|delay| delay.extra_milliseconds);
         Duration::from_millis(milliseconds.max().unwrap_or(0).into())
+    }
+
+    /// Whether most messages on a link wait for a stalled process or path.
+    pub fn is_link_intermittent(&self, first: NodeId, second: NodeId) -> bool {
+        self.find_delays(first, second).any(|delay| delay.is_intermittent)
     }
 
     /// Yields what the two ends advertise about a link.
