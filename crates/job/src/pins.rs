@@ -1,9 +1,14 @@
 //! Confirms that every rank has pinned, and decides when a rank may drop its fence.
+//!
+//! A report tells the parent that a subtree has pinned. A *release* tells a child that all other ranks
+//! have. It does not wait for the child's own report, so the branch that pins last is released from its
+//! centre, wherever the coordinator is. See journal/design/open-windows.md.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_collective::Communicator;
+use cutwise_runtime::{PlantedFault, is_fault_planted};
 use cutwise_storage::Fence;
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, Result};
@@ -14,6 +19,8 @@ use crate::pin_schedule::PinSchedule;
 use crate::rank::RootEvent;
 use crate::reports::report_disconnection;
 use crate::{JobId, JobNode, JobResult, Rank, RowSummaries};
+
+const RELEASE_CHANNEL: usize = 0;
 
 /// The pins of a subtree.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -102,9 +109,39 @@ impl PinRound {
     }
 }
 
+/// What a rank that has pinned knows of the pins behind each of its links in the control tree.
+struct Releases {
+    channel: Communicator,
+    /// `None` once all ranks outside this subtree have pinned.
+    pending_parent: Option<NodeId>,
+    /// The children that have not reported.
+    pending_children: Vec<NodeId>,
+    /// The children that have not been released.
+    fenced_children: Vec<NodeId>,
+}
+
+impl Releases {
+    async fn wait_for_parent(&mut self) {
+        if let Some(parent) = self.pending_parent {
+            self.channel.receive_bytes(parent).await;
+            self.pending_parent = None;
+        }
+    }
+
+    fn release_children(&mut self) {
+        let Self { channel, pending_parent, pending_children, fenced_children } = self;
+        let is_released = |child: &mut NodeId| {
+            pending_parent.is_none()
+                && (pending_children.iter().all(|pending| pending == child)
+                    || is_fault_planted(PlantedFault::EarlyRelease))
+        };
+        fenced_children.extract_if(.., is_released).for_each(|child| channel.send(child, &()));
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct PinConfirmation {
-    /// Present from the report until the release.
+    /// Present from the report until the release, unless that came first.
     reported_pin: Mutex<Option<ReportedPin>>,
 }
 
@@ -119,17 +156,39 @@ impl PinConfirmation {
     ) -> JobResult<()> {
         let PinRound { channel, reports, pending_children } = round;
         reports.into_iter().for_each(|other| report.merge(other));
-        for child in pending_children {
-            report.merge(channel.receive(child).await?);
+        let parent = rank.control_tree.get_parent(rank.id());
+        let mut releases = Releases {
+            channel: channel.detach_clock().open_channel(RELEASE_CHANNEL),
+            pending_parent: parent,
+            pending_children,
+            fenced_children: rank.control_tree.list_children(rank.id()),
+        };
+        while !releases.pending_children.is_empty() {
+            releases.release_children();
+            tokio::select! {
+                biased;
+                message = channel.receive_any() => {
+                    let (child, other) = message?;
+                    releases.pending_children.retain(|&pending| pending != child);
+                    report.merge(other);
+                }
+                () = releases.wait_for_parent(), if releases.pending_parent.is_some() => {}
+            }
         }
         *self.reported_pin.lock() = Some(ReportedPin { fence });
-        let parent = rank.control_tree.get_parent(rank.id());
         match parent {
             Some(parent) => channel.send(parent, &report),
-            None => rank
-                .emit_event(RootEvent::Pinned { report, logical_time: channel.get_logical_time() }),
+            None => {
+                report.replica_reads.sort();
+                report.incomplete_homes.sort();
+                rank.emit_event(RootEvent::Pinned {
+                    report,
+                    logical_time: channel.get_logical_time(),
+                })
+            }
         }
-        channel.broadcast(&rank.control_tree, parent.is_none().then_some(())).await?;
+        releases.wait_for_parent().await;
+        releases.release_children();
         *self.reported_pin.lock() = None;
         Ok(())
     }

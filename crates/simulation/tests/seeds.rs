@@ -106,6 +106,7 @@ fn each_planted_fault_is_caught() {
         ("stale-replica-read", "", "lacks acknowledged write"),
         ("missing-fence", "", "not one snapshot"),
         ("narrow-fence", " --schedule=narrow-fences", "not one snapshot"),
+        ("early-release", " --schedule=narrow-fences", "not one snapshot"),
         ("unchecked-registration", " --schedule=new-keys", "wrong answer"),
         ("skipped-lease-wait", " --schedule=replicated-tables", "lacks acknowledged write"),
         ("late-join", " --schedule=shared-runs", "lacks acknowledged write"),

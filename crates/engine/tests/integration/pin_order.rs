@@ -32,25 +32,34 @@ async fn start_with_satellite() -> TestCluster {
     cluster
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_satellite_link_delays_no_write_elsewhere_and_a_query_only_once() {
-    let cluster = start_with_satellite().await;
+/// Returns the time of a query on `coordinator`, and the longest time of a concurrent write on node 1.
+async fn measure_query_beside_writes(cluster: &TestCluster, coordinator: NodeId) -> [Duration; 2] {
     let run_query = async {
         let start_time = Instant::now();
-        cluster.run_sql(NodeId(0), COUNT).await.unwrap();
+        cluster.run_sql(coordinator, COUNT).await.unwrap();
         start_time.elapsed()
     };
     let run_writes = async {
         let mut max_time = Duration::ZERO;
         for id in 0..60 {
-            max_time = max_time.max(measure_write(&cluster, NodeId(1), id).await);
+            max_time = max_time.max(measure_write(cluster, NodeId(1), id).await);
             sleep(Duration::from_millis(10)).await;
         }
         max_time
     };
-    let (query_time, max_write_time) = tokio::join!(run_query, run_writes);
-    assert!(max_write_time < Duration::from_millis(100), "{max_write_time:?}");
-    assert!(query_time < Duration::from_millis(1400), "{query_time:?}");
+    tokio::join!(run_query, run_writes).into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_satellite_link_delays_no_write_elsewhere_and_a_query_only_once() {
+    let cluster = start_with_satellite().await;
+    for coordinator in [NodeId(0), NodeId(6)] {
+        cluster.run_sql(coordinator, COUNT).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let [query_time, max_write_time] = measure_query_beside_writes(&cluster, coordinator).await;
+        assert!(max_write_time < Duration::from_millis(100), "{coordinator:?}: {max_write_time:?}");
+        assert!(query_time < Duration::from_millis(1400), "{coordinator:?}: {query_time:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
