@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_runtime::Stopwatch;
+use cutwise_runtime::{Stopwatch, align_interval};
 use cutwise_types::Result;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -42,7 +42,7 @@ impl InterruptionMonitor {
 
     pub async fn run(self: Arc<Self>) {
         loop {
-            sleep(TICK_INTERVAL).await;
+            sleep(align_interval(TICK_INTERVAL)).await;
             self.record_tick();
         }
     }

@@ -57,6 +57,7 @@ pub async fn trim_heap_periodically() {
     // Nodes that start together on one machine must not all trim at once.
     tokio::time::sleep(TRIM_INTERVAL.mul_f64(rand::random())).await;
     loop {
+        cutwise_types::free_cached_blocks();
         // SAFETY: `malloc_trim` takes no pointers and is thread-safe.
         tokio::task::spawn_blocking(|| unsafe { libc::malloc_trim(0) }).await.ok();
         tokio::time::sleep(TRIM_INTERVAL).await;

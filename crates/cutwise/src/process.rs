@@ -3,12 +3,15 @@
 use std::io;
 
 use anyhow::Result;
+use cutwise_types::BlockCacheScope;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 /// As deep as the main thread's stack, for the recursion of the parser and the planner.
 const THREAD_STACK_BYTES: usize = 8 << 20;
 const MAX_IO_THREAD_COUNT: usize = 512;
+/// The ranks of concurrent jobs allocate the same few sizes. See journal/design/node-cpu.md.
+const MAX_CACHED_BLOCK_BYTES: usize = 2 << 20;
 
 /// Runs `task` on a single-threaded runtime, and abandons the blocking work that it leaves.
 pub fn run_async<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
@@ -17,6 +20,8 @@ pub fn run_async<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
         .max_blocking_threads(cutwise_runtime::MAX_COMPUTE_THREAD_COUNT + MAX_IO_THREAD_COUNT)
         .thread_stack_size(THREAD_STACK_BYTES)
         .build()?;
+    cutwise_runtime::start_aligning_intervals();
+    let _block_cache = BlockCacheScope::open_with_limit(MAX_CACHED_BLOCK_BYTES);
     let result = runtime.block_on(task);
     runtime.shutdown_background();
     result

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cutwise_holders::KeyDirectory;
+use cutwise_runtime::align_interval;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -72,7 +73,7 @@ impl Directories {
 /// Fills one missing directory at a time, smallest first.
 pub(crate) async fn maintain_directories(metadata: Arc<Metadata>) {
     loop {
-        sleep(CHECK_INTERVAL).await;
+        sleep(align_interval(CHECK_INTERVAL)).await;
         if metadata.directories.has_evicted.swap(false, Ordering::Relaxed) {
             sleep(RETRY_DELAY).await;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogSnapshot, ReplicatedChange, RunFile, WindowPosition, WindowState};
-use cutwise_runtime::run_blocking;
+use cutwise_runtime::{align_interval, run_blocking};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -142,7 +142,7 @@ impl ReplicatedStore {
                     tracing::debug!(%error, "cannot close the write window of a replicated table yet");
                 }
             }
-            sleep(WINDOW_CHECK_INTERVAL).await;
+            sleep(align_interval(WINDOW_CHECK_INTERVAL)).await;
         }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cutwise_disk::Disk;
-use cutwise_runtime::run_blocking;
+use cutwise_runtime::{align_interval, run_blocking};
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -183,7 +183,8 @@ pub(crate) async fn manage_space(store: Store) {
             _ => {}
         }
         let interval = if reserve.is_full { FULL_POLL_INTERVAL } else { POLL_INTERVAL };
-        has_write_failed = timeout(interval, context.space.failed_write.notified()).await.is_ok();
+        has_write_failed =
+            timeout(align_interval(interval), context.space.failed_write.notified()).await.is_ok();
     }
 }
 

@@ -6,12 +6,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cutwise_runtime::trace::{Microseconds, Recorder};
+use cutwise_runtime::{POLL_RESOLUTION, align_interval};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 /// Every stall that is longer than these two together is noticed. A timer costs a wake-up.
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_INTERVAL: Duration = POLL_RESOLUTION;
 const MIN_LATENESS: Duration = Duration::from_millis(20);
 const MAX_STALL_COUNT: usize = 256;
 /// A message that a stall has delayed is read within this time of the stall's end.
@@ -48,7 +49,7 @@ pub(crate) struct StallLog(Mutex<VecDeque<(Instant, Instant)>>);
 impl StallLog {
     pub async fn record_stalls(&self) {
         loop {
-            let deadline = Instant::now() + PROBE_INTERVAL;
+            let deadline = Instant::now() + align_interval(PROBE_INTERVAL);
             sleep_until(deadline).await;
             if deadline.elapsed() >= MIN_LATENESS {
                 let mut stalls = self.0.lock();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use cutwise_runtime::run_blocking;
+use cutwise_runtime::{align_interval, run_blocking};
 use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use rustls::client::verify_server_name;
@@ -51,7 +51,7 @@ impl LinkTls {
 
 /// Uses the replacement of a revoked key without a restart, so that neighbours may restart first.
 async fn reload_key(mut credentials: NodeCredentials, tls: watch::Sender<LinkTls>) {
-    while timeout(KEY_POLL_INTERVAL, tls.closed()).await.is_err() {
+    while timeout(align_interval(KEY_POLL_INTERVAL), tls.closed()).await.is_err() {
         let current = credentials.clone();
         // The key does not match the certificate while only one of them has been copied.
         if let Some(next) = run_blocking(move || current.load_new_key()).await

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cutwise_runtime::Stopwatch;
+use cutwise_runtime::{Stopwatch, align_interval};
 use cutwise_types::{NodeId, NodeSet};
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -78,7 +78,7 @@ impl Mesh {
 pub(crate) async fn probe_down_links(mesh: Mesh) {
     while !mesh.shared.is_removed.load(Ordering::Relaxed) && !mesh.is_replaced() {
         let (earlier_neighbours, stopwatch) = (mesh.list_down_neighbours(), Stopwatch::start());
-        sleep(PROBE_INTERVAL).await;
+        sleep(align_interval(PROBE_INTERVAL)).await;
         let Some(update) = mesh.shared.topology_update.lock().clone() else { continue };
         // A process that was paused may have been replaced, and then no neighbour dials it.
         let neighbours = match stopwatch.get_max_elapsed_time() > 2 * PROBE_INTERVAL {

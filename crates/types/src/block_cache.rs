@@ -1,4 +1,4 @@
-//! An allocator that lets a thread reuse its freed blocks while it runs a pipeline.
+//! An allocator that lets a thread reuse its freed blocks while it runs a pipeline or the node's tasks.
 //!
 //! A pipeline allocates the same few columns for each batch. The system's allocator splits and merges
 //! them under a lock, which takes a tenth of the time. journal/design/per-key-kernels.md has the measurements.
@@ -41,6 +41,7 @@ pub struct BlockCacheScope {
     _thread: PhantomData<*const ()>,
 }
 
+#[inline]
 const fn find_class(byte_count: usize) -> usize {
     let last_byte = byte_count + HEADER_BYTES - 1;
     if last_byte < MAX_SMALL_BYTES {
@@ -52,6 +53,7 @@ const fn find_class(byte_count: usize) -> usize {
         - CLASSES_PER_DOUBLING
 }
 
+#[inline]
 fn get_class_layout(class: usize) -> Layout {
     let byte_count = match class.checked_sub(MAX_SMALL_BYTES / ALIGNMENT) {
         None => (class + 1) * ALIGNMENT,
@@ -170,11 +172,21 @@ unsafe impl GlobalAlloc for CachingAllocator {
     }
 }
 
+/// Returns the cached blocks of this thread to the system. Its scope stays open.
+pub fn free_cached_blocks() {
+    CACHE.with(Cache::free_blocks);
+}
+
 impl BlockCacheScope {
     pub fn open() -> Self {
+        Self::open_with_limit(MAX_CACHED_BYTES)
+    }
+
+    /// Inside another scope, the limit of that applies instead of `max_bytes`.
+    pub fn open_with_limit(max_bytes: usize) -> Self {
         let is_outermost = CACHE.with(|cache| !cache.is_open.replace(true));
         if is_outermost {
-            CACHE.with(|cache| cache.free_bytes.set(MAX_CACHED_BYTES));
+            CACHE.with(|cache| cache.free_bytes.set(max_bytes));
         }
         Self { is_outermost, _thread: PhantomData }
     }

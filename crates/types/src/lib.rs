@@ -31,7 +31,7 @@ mod value;
 
 pub use array_dictionary::ArrayDictionary;
 pub use batch::Batch;
-pub use block_cache::{BlockCacheScope, CachingAllocator};
+pub use block_cache::{BlockCacheScope, CachingAllocator, free_cached_blocks};
 pub use column::{Column, ColumnData, NULL_INDEX};
 pub use compare::{canonicalize_float, compare_floats, compare_rows, compare_texts};
 pub use data_type::DataType;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use cutwise_algebra::Marginals;
 use cutwise_inference::{InferenceCache, Version};
 use cutwise_query::QueryRequest;
-use cutwise_runtime::decode_message;
+use cutwise_runtime::{align_interval, decode_message};
 use cutwise_sql::Statement;
 use cutwise_transport::{Class, Request, Service};
 use cutwise_types::{Error, Result, TableId, TableSchema, quote_identifier, quote_literal};
@@ -49,7 +49,7 @@ fn list_spread_models(node: &Node) -> BTreeSet<TableId> {
 pub async fn report_model_changes(node: &Node, cache: &InferenceCache) {
     let mut reported = BTreeMap::new();
     loop {
-        sleep(CHECK_INTERVAL).await;
+        sleep(align_interval(CHECK_INTERVAL)).await;
         let (home, tables) = (node.get_id(), list_spread_models(node));
         reported.retain(|table, _| tables.contains(table));
         for table in tables {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cutwise_operators::{SpillFile, SpillStorage};
-use cutwise_runtime::run_blocking;
+use cutwise_runtime::{align_interval, run_blocking};
 use parking_lot::{Mutex, RwLock};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,7 +33,7 @@ impl ReclaimableStorage {
 
     pub async fn reclaim_periodically(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
+            tokio::time::sleep(align_interval(POLL_INTERVAL)).await;
             if !self.list_files().is_empty() {
                 let storage = self.clone();
                 run_blocking(move || storage.reclaim_space()).await;

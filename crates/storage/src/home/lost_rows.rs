@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_runtime::align_interval;
 use cutwise_transport::Class;
 use cutwise_types::{Result, TableId};
 use tokio::sync::Mutex;
@@ -34,7 +35,7 @@ pub(super) async fn watch_lost_rows(
     let (mut reported_rows, mut search_time) = (LostRows::new(), Instant::now());
     let mut missing_count = 0;
     loop {
-        sleep(POLL_INTERVAL).await;
+        sleep(align_interval(POLL_INTERVAL)).await;
         let mut removal = take_acceptance_file(context).await;
         if removal == Ok(true) {
             let rows = std::mem::take(&mut reported_rows);

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cutwise_runtime::align_interval;
 use cutwise_transport::Class;
 use cutwise_types::{NodeId, NodeSet, Result};
 use futures::future::{join_all, select_ok};
@@ -128,7 +129,7 @@ pub(super) async fn track_unwitnessed_entries(copy: &LocalCopy) {
             wait_for_record().await;
         }
         set_unwitnessed(false);
-        sleep(UNWITNESSED_CHECK_INTERVAL).await;
+        sleep(align_interval(UNWITNESSED_CHECK_INTERVAL)).await;
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{align_interval, run_compute};
 use cutwise_types::{Error, Result, SqlState, TableId};
 use tokio::time::{Instant, timeout};
 
@@ -43,7 +43,7 @@ pub(crate) async fn maintain_versions(context: Arc<Context>, copy: Arc<LocalCopy
                 || has_new_version && !configuration.restore_points.is_empty())
             .into()
         };
-        timeout(POLL_INTERVAL, copy.wait_until::<()>(is_outdated)).await.ok();
+        timeout(align_interval(POLL_INTERVAL), copy.wait_until::<()>(is_outdated)).await.ok();
     }
 }
 
