@@ -259,7 +259,8 @@ pub(crate) fn start_rank(
         record: node.traces.open_record(job.to_flow(), rank),
         load: node.load.clone().record_rank(job, cost, is_fenced),
     };
-    if let Some(Membership { catalog, control_tree, .. }) = &task.membership {
+    if let Some(Membership { carrier, catalog, control_tree, .. }) = &task.membership {
+        task.record.pin_flow.get_or_init(|| carrier.to_flow());
         // The carrier starts the children, even if this rank is aborted before it runs.
         task.open_outbox(task.header.clone(), catalog, control_tree);
     }
@@ -324,7 +325,8 @@ impl RankTask {
         if self.membership.is_none() {
             let mut header = header.clone();
             if header.members.is_some() {
-                let (position, tree) = ((self.rank, logical_time), (&catalog, &control_tree));
+                let (position, tree) =
+                    ((self.job, self.rank, logical_time), (&catalog, &control_tree));
                 members = Some(start_members(
                     node,
                     &mut header,

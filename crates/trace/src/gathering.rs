@@ -65,10 +65,12 @@ impl TraceStore {
     ) -> Option<JobTrace> {
         let request =
             Request { request_flow, flow, rank: self.mesh.get_node(), depth: 0, cursor: None };
-        let job_start_time =
-            -self.find_record((flow, request.rank))?.recorder.convert_time(start_time);
+        let record = self.find_record((flow, request.rank))?;
+        let job_start_time = -record.recorder.convert_time(start_time);
+        let path_request = Request { flow: self.choose_path_flow(&record), ..request };
         let (reply, visits) =
-            join(self.summarize_subtree(request), self.walk_path(request, Cursor::Answer)).await;
+            join(self.summarize_subtree(request), self.walk_path(path_request, Cursor::Answer))
+                .await;
         let mut summary = SubtreeSummary::default();
         summary.merge(reply?.summary, job_start_time);
         let SubtreeSummary { ranks, stages, is_second_run, missing_ranks } = summary;
@@ -81,6 +83,17 @@ impl TraceStore {
             missing_ranks,
             path,
         })
+    }
+
+    /// The answer of a job in a group waits for its own rows and for the pins of another job.
+    fn choose_path_flow(&self, record: &RankRecord) -> u64 {
+        let (flow, rank) = record.key;
+        let is_later = |&pin_flow: &u64| {
+            let pin_time =
+                self.find_record((pin_flow, rank)).and_then(|pins| pins.get_answer_time());
+            record.get_answer_time().is_some_and(|row_time| pin_time > Some(row_time))
+        };
+        record.pin_flow.get().copied().filter(is_later).unwrap_or(flow)
     }
 
     pub(crate) async fn handle_request(self: Arc<Self>, request: Request) -> Bytes {

@@ -25,6 +25,8 @@ pub struct RankRecord {
     /// Unset until the rank has decoded the control tree.
     pub(crate) peers: OnceLock<Peers>,
     pub(crate) end: OnceLock<RankEnd>,
+    /// The flow of the job that started at the same instant and pins for this one, if any.
+    pub pin_flow: OnceLock<u64>,
 }
 
 pub(crate) struct Peers {
@@ -50,6 +52,10 @@ impl RankRecord {
         hosts: &[(NodeId, NodeId)],
     ) {
         self.peers.get_or_init(|| Peers { parent, children: children.into(), hosts: hosts.into() });
+    }
+
+    pub(crate) fn get_answer_time(&self) -> Option<Microseconds> {
+        Some(self.recorder.lock_log().answer?.time)
     }
 
     pub(crate) fn get_host(&self, rank: NodeId) -> NodeId {
@@ -95,8 +101,8 @@ impl TraceStore {
     /// Call it when the job of `flow` arrives, and [`Self::close_record`] when the rank ends.
     pub fn open_record(&self, flow: u64, rank: NodeId) -> Arc<RankRecord> {
         let (key, recorder) = ((flow, rank), Recorder::start());
-        let record =
-            Arc::new(RankRecord { key, recorder, peers: OnceLock::new(), end: OnceLock::new() });
+        let (peers, end, pin_flow) = Default::default();
+        let record = Arc::new(RankRecord { key, recorder, peers, end, pin_flow });
         self.records.lock().by_key.insert(key, record.clone());
         record
     }

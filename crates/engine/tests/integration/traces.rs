@@ -113,6 +113,22 @@ async fn a_stalled_node_is_named_wherever_it_is_in_the_tree() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_path_of_a_query_in_a_group_includes_the_pins_of_the_group() {
+    let (cluster, _) = start_cluster().await;
+    cluster.network.add_delay(NodeId(5), NodeId(4), Duration::from_millis(100));
+    let trace_query = async |number: usize| {
+        let mut session = cluster.open_session(COORDINATOR);
+        // The coordinator's own rows decide this, so it waits only for the pins.
+        let text = format!("SELECT EXISTS (SELECT 1 FROM readings WHERE value > -{number})");
+        session.run_sql(&text).await.unwrap();
+        fetch_row(&mut session, SLOWEST).await
+    };
+    let causes = futures::future::join_all((1..6).map(trace_query)).await;
+    assert_ne!(cluster.get_node(COORDINATOR).unwrap().executor.count_grouped_jobs(), 0);
+    assert_eq!(causes, ["s004|s005|link"; 5]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_link_with_a_long_delay_or_a_low_rate_is_named() {
     let (cluster, mut session) = start_cluster().await;
     cluster.network.add_delay(NodeId(5), NodeId(4), Duration::from_millis(100));

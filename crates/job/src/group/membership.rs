@@ -17,7 +17,7 @@ use super::Bundle;
 use crate::rank::{Origin, RootInput, start_rank};
 use crate::retained::RetainedPin;
 use crate::wire::Header;
-use crate::{JobNode, Rank};
+use crate::{JobId, JobNode, Rank};
 
 /// Is above the channels of a program, so that a member's trace confuses none of their messages.
 const FIRST_WORK_CHANNEL: usize = 64;
@@ -47,6 +47,7 @@ impl GroupSnapshot {
 }
 
 pub(crate) struct Membership {
+    pub carrier: JobId,
     pub catalog: Arc<CatalogSnapshot>,
     pub control_tree: Tree,
     work_labels: Vec<u16>,
@@ -127,7 +128,7 @@ impl Members {
 pub(crate) fn start_members(
     node: &Arc<JobNode>,
     header: &mut Header,
-    (rank, logical_time): (NodeId, u32),
+    (carrier, rank, logical_time): (JobId, NodeId, u32),
     (catalog, control_tree): (&Arc<CatalogSnapshot>, &Tree),
     roots: Vec<RootInput>,
     parent_host: Option<NodeId>,
@@ -136,6 +137,7 @@ pub(crate) fn start_members(
     let (mut members, mut roots) = (header.members.take().unwrap_or_default(), roots.into_iter());
     members.retain(|member| {
         let membership = Membership {
+            carrier,
             catalog: catalog.clone(),
             control_tree: control_tree.clone(),
             work_labels: member.work_labels.clone(),
