@@ -15,6 +15,7 @@ use cutwise_runtime::{ComputeOwner, Share, read_thread_cpu_time};
 use cutwise_types::{Error, Result, SqlState};
 use lru::LruCache;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// A pipeline over fewer rows is not tracked.
@@ -56,7 +57,7 @@ struct State {
     is_overloaded: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Work {
     pub shape: u32,
     pub row_count: u64,
@@ -80,7 +81,7 @@ pub(crate) struct BacklogEntry {
 /// What a running pipeline is expected to take.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Forecast {
-    pub shape: u32,
+    pub work: Work,
     /// The CPU time of a whole run.
     pub total_seconds: f64,
     /// The time until this run ends.
@@ -168,12 +169,24 @@ impl Backlog {
         // That includes all other causes, such as a slow machine.
         let waited_seconds = progress.start_time.elapsed().as_secs_f64() - progress.cpu_seconds;
         Some(Forecast {
-            shape: progress.work.shape,
+            work: progress.work,
             total_seconds,
             local_seconds: remaining_seconds
                 + competing_seconds.max(FUTURE_WAIT_RATIO * waited_seconds),
             has_competition: competing_seconds > BUSY_WAIT_RATIO * remaining_seconds,
         })
+    }
+
+    /// Returns the CPU time of `work`, if this node has run its shape. Otherwise returns `default_seconds`.
+    pub fn estimate_cpu_seconds(&self, work: Work, default_seconds: f64) -> f64 {
+        let state = self.0.lock();
+        let mut runs = state.running.values().filter(|progress| progress.work.shape == work.shape);
+        let row_seconds = state.row_seconds.peek(&work.shape).copied().or_else(|| {
+            runs.find_map(|run| {
+                Some(state.estimate_total_seconds(run)? / run.work.row_count as f64)
+            })
+        });
+        row_seconds.map_or(default_seconds, |row_seconds| row_seconds * work.row_count as f64)
     }
 
     /// Returns how long the running pipelines would delay a new one of `seconds`.
@@ -253,10 +266,6 @@ impl BacklogEntry {
         self.id
     }
 
-    pub fn get_work(&self) -> Work {
-        self.work
-    }
-
     /// Returns the listener for the pipeline's scans. Call it on the pipeline's thread, when that starts.
     pub fn create_listener(&self) -> Arc<dyn Fn(usize) + Send + Sync> {
         let (backlog, id, start_time) = (self.backlog.clone(), self.id, read_thread_cpu_time());
@@ -333,6 +342,8 @@ mod tests {
         };
         let first = start_pipeline(1);
         assert_eq!(summarize(&first), (1.0, 0.875, false));
+        let estimate = |shape| backlog.estimate_cpu_seconds(Work { shape, row_count: 3000 }, 7.0);
+        assert_eq!([1, 2].map(estimate), [3.0, 7.0]);
         let second = start_pipeline(2);
         assert_eq!(summarize(&second), (1.0, 1.75, true));
         backlog.remove_entry(second.id);

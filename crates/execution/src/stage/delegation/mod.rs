@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use self::protocol::{DelegatedPipeline, DelegationRequest, Outcome, decode_output};
+use self::protocol::{DelegatedPipeline, DelegationRequest, Offer, Outcome, decode_output};
 pub(crate) use self::server::serve_delegations;
 use super::backlog::Forecast;
 use super::computation::{Computation, TimedOutput};
@@ -40,6 +40,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(300);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
 /// A shorter pipeline overtakes the long ones on its own node.
 const MIN_CPU_SECONDS: f64 = 0.04;
+/// A pipeline that needs longer probes the copies even on a free core, because they may be faster.
+const MIN_PROBED_SECONDS: f64 = 0.3;
 /// A copy must be expected to finish this much earlier.
 const MIN_GAIN_SECONDS: f64 = 0.1;
 /// Bounds the links' bytes and the copies' memory that one node's delegations take.
@@ -158,7 +160,7 @@ impl Delegation {
             return computation.run(entry).await;
         }
         let Some(entry) = entry else { return computation.run(None).await };
-        let (entry_id, work) = (entry.get_id(), entry.get_work());
+        let entry_id = entry.get_id();
         let mut local = Box::pin(computation.run(Some(entry)));
         let remote = tokio::select! {
             biased;
@@ -178,7 +180,7 @@ impl Delegation {
                 () = failure.notified() => {}
                 () = self.wait_for_local_turn(forecast) => {}
             }
-            computation.run(self.backlog.admit_work(work, false).ok()).await
+            computation.run(self.backlog.admit_work(forecast.work, false).ok()).await
         };
         let compute_remotely = async {
             let Some(output) = remote.as_mut().await else {
@@ -203,54 +205,64 @@ impl Delegation {
     }
 
     async fn wait_for_faster_copy(&self, entry_id: u64, pipeline: &Pipeline) -> RemoteRun<'_> {
-        let mut delay = CHECK_INTERVAL;
+        sleep(CHECK_INTERVAL).await;
+        let input_bytes = pipeline.relations.values().map(|rows| rows.batch.estimate_bytes());
+        let input_bytes = input_bytes.sum::<usize>() / COMPRESSION_RATIO;
+        // Returns the forecast if a copy that takes `get_seconds` of it would be faster.
+        let find_gain = |get_seconds: &dyn Fn(Forecast) -> f64| {
+            let forecast = self.backlog.forecast_entry(entry_id)?;
+            let remote_seconds = input_bytes as f64 / BYTES_PER_SECOND + get_seconds(forecast);
+            (forecast.total_seconds >= MIN_CPU_SECONDS
+                && remote_seconds + MIN_GAIN_SECONDS < forecast.local_seconds
+                && input_bytes < MAX_MESSAGE_BYTES
+                && self.state.running.lock().len() < MAX_DELEGATION_COUNT
+                && !self.state.large_shapes.lock().contains(&forecast.work.shape))
+            .then_some(forecast)
+        };
         loop {
-            sleep(std::mem::replace(&mut delay, CHECK_INTERVAL)).await;
-            let input_bytes = pipeline.relations.values().map(|rows| rows.batch.estimate_bytes());
-            let input_bytes = input_bytes.sum::<usize>() / COMPRESSION_RATIO;
-            // Returns the forecast if a copy that first waits for `wait_seconds` would be faster.
-            let find_gain = |wait_seconds: f64| {
-                let forecast = self.backlog.forecast_entry(entry_id)?;
-                let remote_seconds =
-                    wait_seconds + input_bytes as f64 / BYTES_PER_SECOND + forecast.total_seconds;
-                (forecast.total_seconds >= MIN_CPU_SECONDS
-                    && remote_seconds + MIN_GAIN_SECONDS < forecast.local_seconds
-                    && input_bytes < MAX_MESSAGE_BYTES
-                    && self.state.running.lock().len() < MAX_DELEGATION_COUNT
-                    && !self.state.large_shapes.lock().contains(&forecast.shape))
-                .then_some(forecast)
+            let Some(forecast) = find_gain(&|own| own.total_seconds.min(MIN_PROBED_SECONDS)) else {
+                sleep(CHECK_INTERVAL).await;
+                continue;
             };
-            let Some(forecast) = find_gain(0.0) else { continue };
-            delay = PROBE_INTERVAL;
-            // The pipelines of this node probe at the same time, and must see each other's choice.
-            if let Some((host, wait_seconds)) = self.probe_copies(forecast.total_seconds).await
-                && let Some(forecast) = find_gain(wait_seconds)
+            // Another pipeline of this node may have left during the probe.
+            if let Some((host, offer)) = self.probe_copies(forecast).await
+                && let Some(mut forecast) = find_gain(&|_| offer.get_total_seconds())
             {
+                // A copy's other data may have misled it, so its speed alone stops no run.
+                let with_own_speed = |own: Forecast| own.total_seconds + offer.wait_seconds;
+                forecast.has_competition &= find_gain(&with_own_speed).is_some();
                 if forecast.has_competition {
                     self.backlog.remove_entry(entry_id);
                 }
                 return self.reserve_host(host, forecast);
             }
+            sleep(PROBE_INTERVAL).await;
         }
     }
 
-    /// Returns the copy that would delay a pipeline of `seconds` least, and that delay.
-    async fn probe_copies(&self, seconds: f64) -> Option<(NodeId, f64)> {
-        let request = &DelegationRequest::Probe { version: self.version.clone(), seconds };
+    /// Returns the copy that would finish first. Its wait includes the round trip.
+    async fn probe_copies(&self, forecast: Forecast) -> Option<(NodeId, Offer)> {
+        let (version, work) = (self.version.clone(), forecast.work);
+        let request =
+            &DelegationRequest::Probe { version, work, cpu_seconds: forecast.total_seconds };
         let probe_host = |host: NodeId| async move {
             let start_time = Instant::now();
-            let reply = self.node.mesh.send_request::<Option<f64>, _>(host, request, PROBE_TIMEOUT);
+            let reply =
+                self.node.mesh.send_request::<Option<Offer>, _>(host, request, PROBE_TIMEOUT);
             Some((host, reply.await.ok()??, start_time.elapsed()))
         };
         let replies = join_all(self.node.list_copies(&self.version).into_iter().map(probe_host));
         let replies = replies.await.into_iter().flatten();
         let running = self.state.running.lock();
-        let delays = replies.map(|(host, wait_seconds, round_trip)| {
+        let offers = replies.map(|(host, offer, round_trip)| {
             let others = running.values().filter(|(other_host, _)| *other_host == host);
-            let known_seconds: f64 = others.map(|(_, other)| other.min(seconds)).sum();
-            (host, wait_seconds.max(known_seconds) + round_trip.as_secs_f64())
+            let known_seconds: f64 = others.map(|(_, other)| other.min(offer.cpu_seconds)).sum();
+            let wait_seconds = offer.wait_seconds.max(known_seconds) + round_trip.as_secs_f64();
+            (host, Offer { wait_seconds, ..offer })
         });
-        delays.min_by(|left, right| left.1.total_cmp(&right.1))
+        offers.min_by(|left, right| {
+            left.1.get_total_seconds().total_cmp(&right.1.get_total_seconds())
+        })
     }
 
     fn reserve_host(&self, host: NodeId, forecast: Forecast) -> RemoteRun<'_> {
@@ -288,7 +300,7 @@ impl Delegation {
             let (bytes, cpu_time) = match outcome.ok()? {
                 Outcome::Rows { bytes, cpu_time } => (bytes, cpu_time),
                 Outcome::TooLarge => {
-                    self.state.large_shapes.lock().put(forecast.shape, ());
+                    self.state.large_shapes.lock().put(forecast.work.shape, ());
                     return None;
                 }
                 Outcome::Failed => return None,

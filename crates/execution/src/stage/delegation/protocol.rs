@@ -13,14 +13,14 @@ use cutwise_transport::{Class, Request, Service};
 use cutwise_types::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::stage::Pipeline;
 use crate::stage::computation::Computation;
+use crate::stage::{Pipeline, Work};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum DelegationRequest {
-    /// The reply is `Option<f64>`: how long other pipelines would delay one of `seconds`, if the
-    /// receiver has `version`.
-    Probe { version: FragmentVersion, seconds: f64 },
+    /// The reply is an [`Offer`], or `None` if the receiver lacks `version`. `work` takes `cpu_seconds`
+    /// on the sender.
+    Probe { version: FragmentVersion, work: Work, cpu_seconds: f64 },
     /// The reply is an [`Outcome`].
     Run(JobId, DelegatedPipeline),
     /// Has no reply.
@@ -35,6 +35,20 @@ impl Request for DelegationRequest {
             Self::Run(id, _) => Class::Query { flow: id.to_flow() },
             Self::Probe { .. } | Self::Cancel(_) => Class::Control,
         }
+    }
+}
+
+/// What a pipeline would take on a copy.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    /// The copy has usually just run the same operators on its own fragment.
+    pub cpu_seconds: f64,
+    pub wait_seconds: f64,
+}
+
+impl Offer {
+    pub fn get_total_seconds(self) -> f64 {
+        self.cpu_seconds + self.wait_seconds
     }
 }
 

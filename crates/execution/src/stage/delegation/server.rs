@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::COMPRESSION_RATIO;
-use super::protocol::{DelegatedPipeline, DelegationRequest, Outcome};
+use super::protocol::{DelegatedPipeline, DelegationRequest, Offer, Outcome};
 use crate::program::compute_shape;
 use crate::stage::computation::CancellationGuard;
 use crate::stage::{Backlog, Pipeline, Work};
@@ -34,9 +34,11 @@ pub(crate) fn serve_delegations(node: &Arc<JobNode>, backlog: Backlog) {
 impl Server {
     async fn handle_request(self: Arc<Self>, request: DelegationRequest) -> Bytes {
         match request {
-            DelegationRequest::Probe { version, seconds } => {
+            DelegationRequest::Probe { version, work, cpu_seconds } => {
                 let has_version = self.node.open_version(&version).await.is_ok();
-                encode_message(&has_version.then(|| self.backlog.estimate_wait_seconds(seconds)))
+                let cpu_seconds = self.backlog.estimate_cpu_seconds(work, cpu_seconds);
+                let wait_seconds = self.backlog.estimate_wait_seconds(cpu_seconds);
+                encode_message(&has_version.then_some(Offer { cpu_seconds, wait_seconds }))
             }
             DelegationRequest::Run(id, request) => {
                 let token = self.running.lock().entry(id).or_default().clone();
