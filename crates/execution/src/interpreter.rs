@@ -314,8 +314,15 @@ impl<'a> Interpreter<'a> {
         let (output, cpu_time) = if pipeline.is_short() {
             run_compute_unless(true, move || computation.compute_output(None)).await?
         } else {
-            let entry = self.admit_pipeline(&pipeline)?;
-            let output = match self.prepare_delegation(&computation, entry.is_some()) {
+            let row_count = pipeline.count_input_rows(&rank.local);
+            let work = (row_count >= MIN_TRACKED_ROW_COUNT)
+                .then(|| Work { shape: compute_shape(&pipeline.plan), row_count });
+            let delegation = self.prepare_delegation(&computation, work.is_some());
+            let entry = match work {
+                Some(work) => Some(self.admit_work(work, delegation.as_ref()).await?),
+                None => None,
+            };
+            let output = match delegation {
                 Some(delegation) => delegation.compute_output(computation, entry).boxed(),
                 None => computation.run(entry).boxed(),
             };
@@ -346,18 +353,20 @@ impl<'a> Interpreter<'a> {
     }
 
     /// Refuses only the first long pipeline of a query, so that no finished work is discarded.
-    fn admit_pipeline(&self, pipeline: &Pipeline) -> Result<Option<BacklogEntry>> {
-        let row_count = pipeline.count_input_rows(&self.rank.local);
-        if row_count < MIN_TRACKED_ROW_COUNT {
-            return Ok(None);
+    async fn admit_work(
+        &self,
+        work: Work,
+        delegation: Option<&Delegation>,
+    ) -> Result<BacklogEntry> {
+        let backlog = &self.executor.backlog;
+        let mut entry = backlog.admit_work(work, self.is_refusable.swap(false, Relaxed));
+        if let (Err(_), Some(delegation)) = (&entry, delegation)
+            && delegation.has_free_copy(work).boxed().await
+        {
+            entry = backlog.admit_work(work, false);
         }
-        let work = Work { shape: compute_shape(&pipeline.plan), row_count };
-        let entry =
-            self.context.executor.backlog.admit_work(work, self.is_refusable.swap(false, Relaxed));
         let name = self.rank.catalog.topology.get_name(self.rank.node.id);
-        entry
-            .map(Some)
-            .map_err(|error| error.add_context(format_args!("node {name} is overloaded")))
+        entry.map_err(|error| error.add_context(format_args!("node {name} is overloaded")))
     }
 
     /// Runs `work`, which handles about `row_count` rows, without stalling the links.

@@ -18,6 +18,10 @@ use crate::JobNode;
 /// While the links of two adjacent dead nodes go down one by one, neither may be suspected for a moment.
 const RECOVERY_DELAY: Duration = Duration::from_secs(1);
 
+/// About the time from a silent fault until its links are down. It shortens no wait below its
+/// timeout, because a query's wait never starts before the query.
+const LOSS_DELAY: Duration = Duration::from_secs(2);
+
 /// Of each node that was suspected or unreachable, and has not returned.
 #[derive(Default)]
 pub(crate) struct Silences(Mutex<BTreeMap<NodeId, Silence>>);
@@ -40,13 +44,14 @@ pub(crate) async fn record_silences(node: Arc<JobNode>) {
             *recovery_time = recovery_time.or(Some(now)).filter(|_| !is_lost);
             !has_recovered
         });
-        // A closed socket, or the loss of a relay, makes a node unreachable without a suspicion.
+        // A node whose neighbours are lost too becomes unreachable without a suspicion.
         let unreachable_nodes =
             state.get_topology().list_nodes().difference(state.get_reachable_nodes());
-        let suspicion_start = now.checked_sub(SUSPICION_TIMEOUT).unwrap_or(now);
-        let losses = suspects.iter().map(|suspect| (suspect, suspicion_start));
-        for (other, start_time) in losses.chain(unreachable_nodes.iter().map(|other| (other, now)))
+        let losses = suspects.iter().map(|suspect| (suspect, SUSPICION_TIMEOUT));
+        for (other, delay) in
+            losses.chain(unreachable_nodes.iter().map(|other| (other, LOSS_DELAY)))
         {
+            let start_time = now.checked_sub(delay).unwrap_or(now);
             silences.entry(other).or_insert(Silence { start_time, recovery_time: None });
         }
     }

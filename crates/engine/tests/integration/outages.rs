@@ -263,3 +263,18 @@ async fn the_wait_for_a_fragment_counts_from_the_start_of_its_silence() {
     assert!(error.message.contains("reachable for 10s"), "{error}");
     assert!((10.0..11.0).contains(&seconds), "{seconds} s");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_a_fragment_includes_the_detection_of_an_unsuspected_loss() {
+    let topology = Topology::generate(TopologyKind::Line, 8, 1).unwrap();
+    let cluster = TestCluster::start(topology, "CREATE TABLE small (id INTEGER)", 1).await.unwrap();
+    cluster.run_sql(NodeId(7), "INSERT INTO small VALUES (1)").await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    // Only node 5 notices, and it has no link to node 7.
+    [6, 7].into_iter().for_each(|index| cluster.network.isolate_node(NodeId(index)));
+    let start_time = Instant::now();
+    let error = cluster.run_sql(NodeId(0), "SELECT sum(id) FROM small").await.unwrap_err();
+    let seconds = start_time.elapsed().as_secs_f64();
+    assert!(error.message.contains("reachable for 10s"), "{error}");
+    assert!((10.0..11.0).contains(&seconds), "{seconds} s");
+}

@@ -20,18 +20,17 @@ use cutwise_operators::Relation;
 use cutwise_runtime::encode_message;
 use cutwise_transport::{Class, Service};
 use cutwise_types::{NodeId, Result};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use self::protocol::{DelegatedPipeline, DelegationRequest, Offer, Outcome, decode_output};
 pub(crate) use self::server::serve_delegations;
 use super::backlog::Forecast;
 use super::computation::{Computation, TimedOutput};
-use super::{Backlog, BacklogEntry, Pipeline};
+use super::{Backlog, BacklogEntry, Pipeline, Work};
 
 /// How often a running pipeline compares its own node with the copies.
 const CHECK_INTERVAL: Duration = Duration::from_millis(40);
@@ -46,10 +45,15 @@ const MIN_PROBED_SECONDS: f64 = 0.3;
 const MIN_GAIN_SECONDS: f64 = 0.1;
 /// Bounds the links' bytes and the copies' memory that one node's delegations take.
 const MAX_DELEGATION_COUNT: usize = 8;
+/// A pipeline stays on its node after this many delegations have failed.
+const MAX_ATTEMPT_COUNT: usize = 3;
+/// An overloaded node admits a pipeline if a copy would delay it by less.
+const MAX_FREE_WAIT_SECONDS: f64 = 3.0;
 /// The rate at which inputs and outputs are assumed to travel: half of a link of 2 Mbit/s.
 const BYTES_PER_SECOND: f64 = 125e3;
 /// The size of rows in memory over their size in a message, before they are encoded.
 const COMPRESSION_RATIO: usize = 6;
+const MIN_MESSAGE_LIMIT_BYTES: usize = 128 << 10;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// A copy stops after this many times the time that the rank's own node was expected to take.
 const TIMEOUT_FACTOR: f64 = 3.0;
@@ -69,8 +73,8 @@ pub enum DelegationMode {
 pub(crate) struct Delegations {
     /// The copy and the CPU seconds of each pipeline that is away. A probe may overtake those.
     running: Mutex<BTreeMap<JobId, (NodeId, f64)>>,
-    /// The shapes of pipelines whose output was too large to return.
-    large_shapes: Mutex<LruCache<u32, ()>>,
+    /// By shape, the bytes that a pipeline's inputs or output have exceeded.
+    exceeded_limits: Mutex<LruCache<u32, usize>>,
     /// The outputs that copies have returned.
     pub output_count: AtomicU64,
 }
@@ -79,7 +83,7 @@ impl Default for Delegations {
     fn default() -> Self {
         Self {
             running: Mutex::default(),
-            large_shapes: Mutex::new(LruCache::new(SHAPE_CAPACITY)),
+            exceeded_limits: Mutex::new(LruCache::new(SHAPE_CAPACITY)),
             output_count: AtomicU64::new(0),
         }
     }
@@ -118,6 +122,12 @@ impl Drop for RemoteRun<'_> {
                 .ok();
         }
     }
+}
+
+/// Returns the limit of the request and of the reply.
+fn compute_max_bytes(forecast: Forecast) -> usize {
+    let byte_count = (forecast.local_seconds * BYTES_PER_SECOND) as usize;
+    byte_count.clamp(MIN_MESSAGE_LIMIT_BYTES, MAX_MESSAGE_BYTES)
 }
 
 impl Delegation {
@@ -160,40 +170,54 @@ impl Delegation {
             return computation.run(entry).await;
         }
         let Some(entry) = entry else { return computation.run(None).await };
-        let entry_id = entry.get_id();
-        let mut local = Box::pin(computation.run(Some(entry)));
-        let remote = tokio::select! {
-            biased;
-            result = &mut local => return result,
-            remote = self.wait_for_faster_copy(entry_id, &computation.pipeline) => remote,
-        };
-        let forecast = remote.forecast;
-        let (mut remote, failure) = (pin!(self.run_remotely(remote, &computation)), Notify::new());
-        let compute_locally = async {
-            // A node that is only slow keeps its own run, which delays no other pipeline.
-            if !forecast.has_competition {
-                return local.await;
-            }
-            drop(local);
-            tokio::select! {
+        let mut entry_id = entry.get_id();
+        // It is `None` while the pipeline runs only on a copy.
+        let mut local = Some(Box::pin(computation.run(Some(entry))));
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let remote = tokio::select! {
                 biased;
-                () = failure.notified() => {}
-                () = self.wait_for_local_turn(forecast) => {}
-            }
-            computation.run(self.backlog.admit_work(forecast.work, false).ok()).await
-        };
-        let compute_remotely = async {
-            let Some(output) = remote.as_mut().await else {
-                failure.notify_one();
-                return std::future::pending().await;
+                Some(result) = OptionFuture::from(local.as_mut()) => return result,
+                remote = self.wait_for_faster_copy(entry_id, &computation.pipeline) => remote,
             };
-            output
-        };
-        tokio::select! {
-            biased;
-            result = compute_locally => result,
-            output = compute_remotely => Ok(output),
+            let forecast = remote.forecast;
+            // A node that is only slow keeps its own run, which delays no other pipeline.
+            local.take_if(|_| forecast.has_competition);
+            let (mut remote, mut has_failed) =
+                (pin!(self.run_remotely(remote, &computation)), false);
+            while !has_failed {
+                let is_stopped = local.is_none();
+                tokio::select! {
+                    biased;
+                    Some(result) = OptionFuture::from(local.as_mut()) => return result,
+                    output = &mut remote => match output {
+                        Some(output) => return Ok(output),
+                        None => has_failed = true,
+                    },
+                    () = self.wait_for_local_turn(forecast), if is_stopped => {}
+                }
+                if is_stopped {
+                    let entry = self.backlog.admit_work(forecast.work, false)?;
+                    entry_id = entry.get_id();
+                    local = Some(Box::pin(computation.run(Some(entry))));
+                }
+            }
         }
+        local.expect("a failed delegation has restarted the local run").await
+    }
+
+    /// Whether a copy has the time for `work`, which this node would refuse.
+    pub async fn has_free_copy(&self, work: Work) -> bool {
+        let total_seconds = self.backlog.estimate_cpu_seconds(work, MIN_PROBED_SECONDS);
+        self.may_send(work, MAX_MESSAGE_BYTES)
+            && (self.probe_copies(Forecast { work, total_seconds, ..Forecast::default() }).await)
+                .is_some_and(|(_, offer)| offer.wait_seconds < MAX_FREE_WAIT_SECONDS)
+    }
+
+    /// Whether another pipeline may leave, and `max_bytes` may suffice for the output of `work`.
+    fn may_send(&self, work: Work, max_bytes: usize) -> bool {
+        let mut exceeded_limits = self.state.exceeded_limits.lock();
+        self.state.running.lock().len() < MAX_DELEGATION_COUNT
+            && exceeded_limits.get(&work.shape).is_none_or(|&limit| 2 * limit <= max_bytes)
     }
 
     /// Waits until this node's cores are free, or the copy has taken as long as they would have.
@@ -215,8 +239,7 @@ impl Delegation {
             (forecast.total_seconds >= MIN_CPU_SECONDS
                 && remote_seconds + MIN_GAIN_SECONDS < forecast.local_seconds
                 && input_bytes < MAX_MESSAGE_BYTES
-                && self.state.running.lock().len() < MAX_DELEGATION_COUNT
-                && !self.state.large_shapes.lock().contains(&forecast.work.shape))
+                && self.may_send(forecast.work, compute_max_bytes(forecast)))
             .then_some(forecast)
         };
         loop {
@@ -278,29 +301,35 @@ impl Delegation {
         computation: &Computation,
     ) -> Option<TimedOutput> {
         let RemoteRun { id, host, forecast, .. } = run;
-        let max_bytes =
-            ((forecast.local_seconds * BYTES_PER_SECOND) as usize).min(MAX_MESSAGE_BYTES);
+        let max_bytes = compute_max_bytes(forecast);
         let timeout =
             MIN_TIMEOUT.max(Duration::from_secs_f64(TIMEOUT_FACTOR * forecast.local_seconds));
         let call = async {
             let version = self.version.clone();
             let pipeline =
                 DelegatedPipeline::encode(computation, version, max_bytes, timeout).await;
-            let request = DelegationRequest::Run(id, pipeline.ok()??);
-            run.is_running = true;
-            let outcome = self.node.mesh.send_request(host, &request, timeout).await;
-            run.is_running = outcome.is_err();
+            let outcome = match pipeline.ok()? {
+                Some(pipeline) => {
+                    let request = DelegationRequest::Run(id, pipeline);
+                    run.is_running = true;
+                    let outcome = self.node.mesh.send_request(host, &request, timeout).await;
+                    run.is_running = outcome.is_err();
+                    outcome.unwrap_or(Outcome::Failed)
+                }
+                None => Outcome::TooLarge,
+            };
+            let is_too_large = matches!(outcome, Outcome::TooLarge);
             tracing::debug!(
-                ?id,
                 ?host,
                 ?forecast,
+                is_too_large,
                 is_lost = run.is_running,
                 "a delegation has ended"
             );
-            let (bytes, cpu_time) = match outcome.ok()? {
+            let (bytes, cpu_time) = match outcome {
                 Outcome::Rows { bytes, cpu_time } => (bytes, cpu_time),
                 Outcome::TooLarge => {
-                    self.state.large_shapes.lock().put(forecast.work.shape, ());
+                    self.state.exceeded_limits.lock().put(forecast.work.shape, max_bytes);
                     return None;
                 }
                 Outcome::Failed => return None,
