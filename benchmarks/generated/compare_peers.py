@@ -31,7 +31,7 @@ from peers.clickhouse import run_clickhouse
 from peers.cutwise import run_cutwise
 from peers.engines import ENGINES
 from peers.full_size_workload import FullSizeWorkload, write_expected_answers
-from peers.network import Network, read_sent_bytes
+from peers.network import Network
 from peers.postgres import run_postgres
 from peers.reference_mix import ReferenceMix
 from peers.report import Sample, append_sample, format_report
@@ -56,8 +56,6 @@ PEERS: dict[str, Callable[[Deployment], contextlib.AbstractContextManager[System
 }
 FULL_SIZE_SYSTEMS = ("cutwise", "trino", *ENGINES)
 WRONG_ANSWER = "wrong answer"
-# The links' queues drain for this long after a failure.
-DRAIN_SECONDS = 1
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -149,17 +147,16 @@ def time_plan(
     is_expected: Callable[[list[Any]], bool],
 ) -> tuple[float, int, str]:
     """Returns the seconds, the bytes on the busiest link, and the cause of a failure."""
-    bytes_before = read_sent_bytes(deployment.network.pipe_path)
+    bytes_before = deployment.network.read_sent_bytes()
     start_time, failure = time.perf_counter(), ""
     try:
         rows = client(plan(client))
     except (StatementError, psycopg.Error) as error:
         failure = str(error)
     seconds = time.perf_counter() - start_time
-    bytes_after = read_sent_bytes(deployment.network.pipe_path)
-    link_bytes = max(map(int.__sub__, bytes_after, bytes_before))
+    link_bytes = int((deployment.network.read_sent_bytes() - bytes_before).max())
     if failure:
-        time.sleep(DRAIN_SECONDS)
+        deployment.network.wait_until_drained()
     elif seconds > deployment.timeout_seconds:
         failure = f"timeout after {deployment.timeout_seconds} s"
     elif not is_expected(answer := list(rows)):
@@ -179,10 +176,11 @@ def measure_query(
         is_expected = partial(workload.is_peer_answer_expected, query)
     outcomes = []
     for plan in plans:
-        client = system.open_client(query["node"])
-        outcomes.append(time_plan(deployment, client, plan, is_expected))
-        if arguments.system in PEERS and outcomes[-1][0] < arguments.repeat_seconds:
+        for _ in range(2 if arguments.system in PEERS else 1):
+            client = system.open_client(query["node"])
             outcomes.append(time_plan(deployment, client, plan, is_expected))
+            if outcomes[-1][0] >= arguments.repeat_seconds:
+                break
     identity = arguments.run_index, query["id"], query["class"], query["shape"]
     return Sample(system.version, *identity, *min(outcomes))
 

@@ -16,7 +16,8 @@ from random import Random
 from typing import TypeVar
 
 import networkx
-from mesh import Mesh
+import numpy as np
+from mesh import Integers, Mesh
 from overlay import (
     CLONE_NEWNET,
     LIBC,
@@ -30,6 +31,9 @@ from reference import Record
 
 START_TIMEOUT_SECONDS = 400
 STOP_TIMEOUT_SECONDS = 5
+DRAIN_TIMEOUT_SECONDS = 60
+# The links count as drained after a second in which none has sent more.
+MAX_DRAINED_LINK_BYTES = 125_000
 
 T = TypeVar("T")
 
@@ -37,15 +41,6 @@ T = TypeVar("T")
 def set_namespace(file_descriptor: int) -> None:
     if LIBC.setns(file_descriptor, CLONE_NEWNET) != 0:
         raise OSError(ctypes.get_errno(), "setns failed")
-
-
-def read_sent_bytes(pipe_path: Path) -> list[int]:
-    """Returns the relay's count for each direction of each link, with Ethernet headers."""
-    with tempfile.TemporaryDirectory() as directory:
-        report_path = Path(directory, "report")
-        os.mkfifo(report_path)
-        write_commands(pipe_path, [f"report {report_path}"])
-        return [int(line.split()[2]) for line in report_path.read_text().splitlines()]
 
 
 def retry_until_started(action: Callable[[], T], error_type: type[Exception]) -> T:
@@ -123,6 +118,26 @@ class Network:
                 with self.enter_node(node):
                     Path("/proc/sys/net/ipv4/tcp_slow_start_after_idle").write_text("0")
             yield
+
+    def read_sent_bytes(self) -> Integers:
+        """Returns the relay's count for each direction of each link, with Ethernet headers."""
+        with tempfile.TemporaryDirectory() as directory:
+            report_path = Path(directory, "report")
+            os.mkfifo(report_path)
+            write_commands(self.pipe_path, [f"report {report_path}"])
+            return np.array(report_path.read_text().split()[2::3], np.int64)
+
+    def wait_until_drained(self) -> None:
+        for _ in range(DRAIN_TIMEOUT_SECONDS):
+            bytes_before = self.read_sent_bytes()
+            time.sleep(1)
+            link_bytes = (self.read_sent_bytes() - bytes_before).max()
+            if link_bytes <= MAX_DRAINED_LINK_BYTES:
+                return
+        print(
+            f"After {DRAIN_TIMEOUT_SECONDS} s without a query, a link still sends {link_bytes} bytes a second",
+            flush=True,
+        )
 
     @contextlib.contextmanager
     def enter_node(self, node: str) -> Iterator[None]:

@@ -25,7 +25,15 @@ import pyarrow.parquet as pq
 from mesh import Integers
 
 from peers.network import retry_until_started
-from peers.workload import Deployment, Rows, Statement, StatementError, System, Workload
+from peers.workload import (
+    Client,
+    Deployment,
+    Rows,
+    Statement,
+    StatementError,
+    System,
+    Workload,
+)
 
 PORT = 18000
 COORDINATOR_HEAP_MIB = 6144
@@ -61,6 +69,10 @@ PROPERTIES = {
     "task.concurrency": 1,
     "task.max-worker-threads": 2,
     "query.max-memory": "1TB",
+    # Each task costs tens of kilobytes on the coordinator's links. These make tasks and their reports fewer.
+    "query.min-hash-partition-count": 1,
+    "query.max-hash-partition-count": 1,
+    "task.info-update-interval": "10s",
     "optimizer.push-partial-aggregation-through-join": "true",
     "optimizer.optimize-hash-generation": "false",
 }
@@ -243,6 +255,11 @@ def run_trino(deployment: Deployment) -> Iterator[System]:
     def run_statement(statement: Statement) -> Rows:
         return run_query(address, deployment.timeout_seconds, statement.sql)
 
+    def open_client(_: str) -> Client:
+        # The tasks of a query send their statistics after it has ended.
+        network.wait_until_drained()
+        return run_statement
+
     with network.run_servers(configure_servers(deployment, coordinator)):
         statements: dict[str, str] = {}
         write_part = partial(
@@ -259,4 +276,4 @@ def run_trino(deployment: Deployment) -> Iterator[System]:
             prepare(statement)
             # That gives the optimizer its statistics, and warms up every worker.
             prepare(f"ANALYZE {name}")
-        yield System(f"Trino {version}", lambda _: run_statement)
+        yield System(f"Trino {version}", open_client)
