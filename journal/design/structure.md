@@ -21,7 +21,7 @@ One of them, `is_binding_outdated`, was a flag that the code set beside an error
 A commit still checks its written tables by a weaker rule, which allows an added column.
 
 **A wrong guess.** `Error` seemed to be only a message, so that a new field would cost a protocol version. It was also in the voters' files.
-An earlier field had already made [some old files unreadable](../bugs/voter-file-with-refused-change.md).
+An earlier field had already made [some old files unreadable](../bugs/backups-and-upgrades.md#the-voter-files-of-formats-1-and-2-did-not-open-after-a-refused-change).
 
 ## Invariants in release builds
 
