@@ -58,6 +58,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 - [coded-aggregates](design/coded-aggregates.md): Aggregates on stored codes
 - [content-cache](design/content-cache.md): Keeping finished work
 - [control-room](design/control-room.md): Control-room features
+- [delegation](design/delegation.md): Long queries in the storm
 - [derived-files](design/derived-files.md): Validating the derived data of operators and inference
 - [detours](design/detours.md): Detours and the delay of each hop
 - [differential-testing](design/differential-testing.md): Testing against PostgreSQL
@@ -109,6 +110,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 - [new-keys](design/new-keys.md): New keys
 - [node-cpu](design/node-cpu.md): CPU time and memory of a node on a shared machine
 - [one-key-queries](design/one-key-queries.md): A query of one key still runs on every home
+- [open-windows](design/open-windows.md): Windows that end now
 - [parallel-aggregates](design/parallel-aggregates.md): One aggregate on several cores
 - [peak-latency](design/peak-latency.md): Latency of the reference mix at peak
 - [per-key-kernels](design/per-key-kernels.md): The largest node's time for each row of a per-key query
@@ -148,6 +150,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 - [statistics-sample](design/statistics-sample.md): A row sample as the statistics
 - [stored-summaries](design/stored-summaries.md): Stored summaries
 - [storm-load](design/storm-load.md): Why the storm refused most queries
+- [structure](design/structure.md): The engine's structure, and what the redesign deleted
 - [subquery-lowering](design/subquery-lowering.md): Lowering subqueries and grouping sets
 - [text-keys](design/text-keys.md): Text keys and large key tables
 - [time-order](design/time-order.md): Operators that use the time order
