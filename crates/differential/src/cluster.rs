@@ -2,9 +2,10 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use cutwise_engine::{NodeConfig, Session, TestCluster};
+use cutwise_engine::{NodeConfig, Session, StatementResult, TestCluster};
 use cutwise_topology::{Topology, TopologyKind};
 use cutwise_types::{Error, NodeId, Result};
+use futures::future::join_all;
 use tokio::runtime::Runtime;
 
 use crate::{Answer, Database};
@@ -48,7 +49,7 @@ impl std::str::FromStr for ClusterShape {
 pub struct Cluster {
     /// One for each node.
     sessions: Vec<Session>,
-    _nodes: TestCluster,
+    nodes: TestCluster,
     runtime: Runtime,
 }
 
@@ -66,24 +67,54 @@ impl Cluster {
                 .expect("the nodes start");
             ((0..node_count).map(|node| nodes.open_session(NodeId(node))).collect(), nodes)
         });
-        Self { sessions, _nodes: nodes, runtime }
+        Self { sessions, nodes, runtime }
+    }
+
+    pub(crate) fn open_session(&self, node: NodeId) -> Session {
+        let _guard = self.runtime.enter();
+        self.nodes.open_session(node)
+    }
+
+    pub(crate) fn run_in_session(&self, session: &mut Session, sql: &str) -> Result<Answer> {
+        run_in_runtime(&self.runtime, session, sql)
+    }
+
+    /// Each request has the settings of a new session on `node`, and its query.
+    pub(crate) fn run_concurrently(
+        &self,
+        node: NodeId,
+        requests: &[[String; 2]],
+    ) -> Vec<Result<Answer>> {
+        let run_request = async |[settings, sql]: &[String; 2]| {
+            let mut session = self.nodes.open_session(node);
+            session.run_sql(settings).await?;
+            session.run_sql(sql).await.map(convert_result)
+        };
+        self.runtime.block_on(async { join_all(requests.iter().map(run_request)).await })
     }
 }
 
 impl Database for Cluster {
     fn run_statement(&mut self, node: NodeId, sql: &str) -> Result<Answer> {
-        let run = || self.runtime.block_on(self.sessions[node.index()].run_sql(sql));
-        let result = catch_unwind(AssertUnwindSafe(run))
-            .map_err(|_| Error::internal("the statement panicked"))??;
-        let row_count = result.tag.rsplit(' ').next().and_then(|count| count.parse().ok());
-        let mut answer = Answer { row_count: row_count.unwrap_or(0), ..Answer::default() };
-        if let Some(rows) = result.rows {
-            answer.rows = rows.to_text_rows();
-            let columns = rows.columns.into_iter();
-            answer.columns = columns
-                .map(|column| (column.name, column.data_type.strip_modifiers().to_string()))
-                .collect();
-        }
-        Ok(answer)
+        run_in_runtime(&self.runtime, &mut self.sessions[node.index()], sql)
     }
+}
+
+fn run_in_runtime(runtime: &Runtime, session: &mut Session, sql: &str) -> Result<Answer> {
+    catch_unwind(AssertUnwindSafe(|| runtime.block_on(session.run_sql(sql))))
+        .map_err(|_| Error::internal("the statement panicked"))?
+        .map(convert_result)
+}
+
+fn convert_result(result: StatementResult) -> Answer {
+    let row_count = result.tag.rsplit(' ').next().and_then(|count| count.parse().ok());
+    let mut answer = Answer { row_count: row_count.unwrap_or(0), ..Answer::default() };
+    if let Some(rows) = result.rows {
+        answer.rows = rows.to_text_rows();
+        let columns = rows.columns.into_iter();
+        answer.columns = columns
+            .map(|column| (column.name, column.data_type.strip_modifiers().to_string()))
+            .collect();
+    }
+    answer
 }

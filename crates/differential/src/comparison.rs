@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use cutwise_types::{Error, Result, SqlState};
 
 use crate::generator::{QuerySource, Step};
+use crate::repetitions::Repetitions;
 use crate::{Answer, Cluster, Database, Postgres, Scenario};
 
 const STRATEGIES: [&str; 8] =
@@ -16,6 +17,8 @@ const PLAN_SAMPLING_INTERVAL: usize = 10;
 #[derive(Debug, Default)]
 pub struct Tally {
     pub query_count: usize,
+    /// Those among them that repeat an earlier one concurrently or on its snapshot.
+    pub repeated_count: usize,
     /// Equal answers that have at least one row.
     pub nonempty_count: usize,
     pub write_count: usize,
@@ -32,6 +35,7 @@ pub struct Tally {
 impl Tally {
     pub fn merge(&mut self, other: Self) {
         self.query_count += other.query_count;
+        self.repeated_count += other.repeated_count;
         self.nonempty_count += other.nonempty_count;
         self.write_count += other.write_count;
         self.wrong_count += other.wrong_count;
@@ -80,8 +84,20 @@ impl Difference {
 pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<Difference>) {
     let (mut tally, mut differences) = (Tally::default(), Vec::new());
     let mut cluster = Cluster::start(scenario.shape);
+    let mut repetitions = Repetitions::default();
     oracle.drop_tables();
     for (step_index, step) in scenario.steps.iter().enumerate() {
+        if step.query.is_none()
+            && let Err(error) = repetitions.repeat_queries(&mut cluster)
+        {
+            tally.wrong_count += 1;
+            differences.push(Difference {
+                step_index,
+                expected: Answer::default(),
+                actual: Err(error),
+            });
+            break;
+        }
         let expected = match run_step(oracle, step) {
             Ok(answer) => answer,
             Err(error) => {
@@ -105,6 +121,9 @@ pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<D
                     || sort_separately(oracle, step).as_ref() == Some(answer) =>
             {
                 tally.nonempty_count += usize::from(!answer.rows.is_empty());
+                if scenario.repeats_queries && step.query.is_some() {
+                    repetitions.record_query(step, answer.clone());
+                }
                 continue;
             }
             Ok(_) => tally.wrong_count += 1,
@@ -115,6 +134,8 @@ pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<D
             break;
         }
     }
+    tally.repeated_count = repetitions.query_count;
+    tally.query_count += repetitions.query_count;
     (tally, differences)
 }
 
@@ -157,8 +178,6 @@ fn sort_separately(oracle: &mut Postgres, step: &Step) -> Option<Answer> {
     run_step(oracle, &Step { sql, ..step.clone() }).ok()
 }
 
-/// Removes what SQL leaves undefined: the order of unordered rows, and which of the equal values
-/// `0` and `-0` represents a group.
 fn run_step(database: &mut impl Database, step: &Step) -> Result<Answer> {
     if let Some(query) = &step.query {
         database.run_statement(step.node, &query.settings)?;
@@ -166,7 +185,12 @@ fn run_step(database: &mut impl Database, step: &Step) -> Result<Answer> {
     let answer = database.run_statement(step.node, &step.sql);
     // The oracle has one session for all nodes, so no zone may outlast the step.
     database.run_statement(step.node, "RESET TIME ZONE")?;
-    let mut answer = answer?;
+    Ok(normalize_answer(answer?, step))
+}
+
+/// Removes what SQL leaves undefined: the order of unordered rows, and which of the equal values
+/// `0` and `-0` represents a group.
+pub(crate) fn normalize_answer(mut answer: Answer, step: &Step) -> Answer {
     for value in answer.rows.iter_mut().flatten().flatten().filter(|value| *value == "-0") {
         value.remove(0);
     }
@@ -176,7 +200,7 @@ fn run_step(database: &mut impl Database, step: &Step) -> Result<Answer> {
     } else {
         answer.rows.sort();
     }
-    Ok(answer)
+    answer
 }
 
 /// `1.50` and `1.5000` tie in an `ORDER BY`.

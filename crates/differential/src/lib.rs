@@ -8,6 +8,7 @@ mod database;
 mod generator;
 mod logic_test;
 mod postgres;
+mod repetitions;
 mod shrink;
 
 pub use cases::run_cases;

@@ -49,6 +49,9 @@ struct RunOptions {
     /// Changes the plan of every query between its stages, instead of three in ten.
     #[arg(long)]
     force_replanning: bool,
+    /// Repeats the queries of every scenario concurrently and on snapshots, instead of every fourth.
+    #[arg(long)]
+    force_repetitions: bool,
     /// Receives a sqllogictest file for each difference so far.
     #[arg(long, default_value = "target/differential")]
     output_directory: PathBuf,
@@ -124,6 +127,7 @@ fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
             false => Scenario::generate(seed),
         };
         scenario.shape.forces_spilling |= run.options.force_spilling;
+        scenario.repeats_queries |= run.options.force_repetitions && !forces_exchanges;
         if run.options.force_replanning {
             for query in scenario.steps.iter_mut().flat_map(|step| &mut step.query) {
                 query.settings += "; SET cutwise.force_replanning = on";

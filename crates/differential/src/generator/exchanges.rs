@@ -102,7 +102,8 @@ impl Scenario {
         let choices = &mut Choices::new(seed, Default::default());
         let kind = choices.draw_item(&[TopologyKind::Ring, TopologyKind::Grid, TopologyKind::Mesh]);
         let shape = ClusterShape { kind, node_count: NODE_COUNT, seed, forces_spilling: false };
-        let mut scenario = Self { shape, steps: Vec::new(), tables: Vec::new() };
+        let mut scenario =
+            Self { shape, steps: Vec::new(), repeats_queries: false, tables: Vec::new() };
         for (index, (name, homes)) in
             [("f", 0..NODE_COUNT), ("g", 0..NODE_COUNT), ("p", 1..2), ("q", 4..5)]
                 .into_iter()

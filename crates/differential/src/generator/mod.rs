@@ -6,6 +6,7 @@ mod exchanges;
 mod expression;
 mod from;
 mod idioms;
+mod literals;
 mod query;
 mod row_order;
 mod schema;
@@ -20,6 +21,7 @@ use itertools::Itertools;
 
 use crate::ClusterShape;
 use choices::Choices;
+use literals::shift_compared_literals;
 use query::QueryGenerator;
 use schema::Table;
 
@@ -31,6 +33,8 @@ const ROW_SEPARATOR: &str = ",\n  ";
 pub struct Scenario {
     pub shape: ClusterShape,
     pub steps: Vec<Step>,
+    /// Whether each query also runs beside others, and on its snapshot after later writes.
+    pub repeats_queries: bool,
     tables: Vec<Table>,
 }
 
@@ -50,6 +54,8 @@ pub struct QuerySource {
     /// If set, the step tries further perturbation seeds until a line of its plan has each `*`-separated part.
     pub forced_operator: Option<&'static str>,
     pub seed: u64,
+    /// The argument of [`shift_compared_literals`].
+    literal_shift: u64,
     simplified_parts: BTreeSet<u64>,
     parts: Vec<u64>,
 }
@@ -89,7 +95,9 @@ impl Scenario {
         }
         let forces_spilling = seed.is_multiple_of(4);
         let shape = ClusterShape { kind, node_count: node_count as u16, seed, forces_spilling };
-        let mut scenario = Self { shape, steps: Vec::new(), tables: tables.clone() };
+        let repeats_queries = seed % 4 == 1;
+        let mut scenario =
+            Self { shape, steps: Vec::new(), repeats_queries, tables: tables.clone() };
         let mut next_ids = vec![0; tables.len()];
         for (table, next_id) in tables.iter().zip(&mut next_ids) {
             scenario.add_statement(table.homes[0], table.format_definition());
@@ -114,12 +122,20 @@ impl Scenario {
                 _ => {}
             }
             // A repeated query meets the caches and indexes of its earlier run, and newer rows.
+            let is_variant =
+                |step: &&Step| step.query.as_ref().is_some_and(|query| query.literal_shift > 0);
+            let steps = scenario.steps.iter().filter(|step| !is_variant(step)).collect_vec();
             let earlier =
-                choices.draw_item(&scenario.steps).query.filter(|_| choices.draw_boolean(10));
+                choices.draw_item(&steps).query.as_ref().filter(|_| choices.draw_boolean(10));
             let seed = earlier.map_or(choices.draw_index(usize::MAX) as u64, |query| query.seed);
             let source =
                 QuerySource { seed, settings: draw_settings(choices), ..QuerySource::default() };
-            scenario.steps.push(scenario.build_query(node, source));
+            let literal_shift = 1 + seed % 3;
+            let variant =
+                scenario.build_query(node, QuerySource { literal_shift, ..source.clone() });
+            let step = scenario.build_query(node, source);
+            let variant = Some(variant).filter(|variant| variant.sql != step.sql);
+            scenario.steps.extend([step].into_iter().chain(variant));
         }
         scenario
     }
@@ -134,8 +150,9 @@ impl Scenario {
 
     fn build_query(&self, node: NodeId, source: QuerySource) -> Step {
         let mut choices = Choices::new(source.seed, source.simplified_parts.clone());
-        let (mut sql, is_ordered) =
+        let (sql, is_ordered) =
             QueryGenerator::new(&self.tables, &mut choices).generate_statement();
+        let mut sql = shift_compared_literals(&sql, source.literal_shift);
         let ordering = sql.rsplit("ORDER BY").next().unwrap_or_default();
         if is_ordered && (ordering.contains("LIMIT") || ordering.contains("OFFSET")) {
             sql = sql.replace(templates::SCALE_MARKER, "trim_scale");
@@ -207,10 +224,12 @@ impl Scenario {
             )
         };
         let predicate = QueryGenerator::new(&self.tables, choices).generate_row_filter(table);
-        self.add_statement(
-            node,
-            format!("{command} WHERE {} AND {predicate}", table.format_home_filter()),
-        );
+        // This takes no draw, so that the statements of a seed stay the same.
+        let sql = match predicate.len() % 3 {
+            0 => format!("{command} WHERE id % 2 = 0 AND {predicate} RETURNING id"),
+            _ => format!("{command} WHERE {} AND {predicate}", table.format_home_filter()),
+        };
+        self.add_statement(node, sql);
     }
 }
 
