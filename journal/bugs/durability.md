@@ -216,7 +216,9 @@ Found by an independent tester of variants of earlier bugs, a model.
 - **Fix:** every absent log starts as damaged. Only a running node that sees itself become a candidate marks it as unused.
 - **Test:** `empty_home_refuses_if_the_log_of_a_replica_is_absent`. The tester's scripts cover both triggers.
 - **Cost:** one more checkpoint for each new copy. If a node became a candidate while it was off, and the home loses its disk before they meet, the home needs `accept-data-loss`.
-- **Open, no test:** in simulation seed 420002991, an added node reports a possible loss and does not join. It was not diagnosed, and may be an instance of that cost.
+- **A consequence, since fixed:** in simulation seed 420002991, an added node reported a possible loss and did not join. That seed no longer fails, but one of 1,296 swept schedules gave the same message.
+  The node had crashed between sending its first entry, a configuration, and its confirmation, and one replica had lost its disk. A joining node that the voters confirm has never been readable now starts
+  if no copy or witness knows of more entries than incarnations (`added_node_joins_after_a_crash_at_its_first_entry_beside_an_erased_replica`).
 
 ## A replica confirmed an entry whose segment it had freed
 

@@ -37,11 +37,14 @@ pub(super) async fn record_initialized_homes(node: &Member) {
     }
 }
 
-/// If this node has no log entry and no record, sets `is_confirmed` once its catalog is current.
+/// If this node has no record, and is joining or has no log entry, sets `is_confirmed` once its catalog is current.
 pub(super) async fn confirm_first_start(node: &Member, is_confirmed: &watch::Sender<bool>) {
-    while node.store.get_own_status().position == Default::default()
-        && !node.catalog.get_snapshot().recovery.initialized_homes.contains(node.get_id())
-    {
+    let needs_confirmation = || {
+        let (catalog, id) = (node.catalog.get_snapshot(), node.get_id());
+        (catalog.is_joining(id) || node.store.get_own_status().position == Default::default())
+            && !catalog.recovery.initialized_homes.contains(id)
+    };
+    while needs_confirmation() {
         if node.catalog.refresh().await.is_ok() {
             is_confirmed.send_replace(true);
             return;

@@ -361,3 +361,27 @@ async fn added_node_joins_beside_an_erased_replica() {
         check_script(&cluster, script).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn added_node_joins_after_a_crash_at_its_first_entry_beside_an_erased_replica() {
+    for delay_ms in [0, 2, 4, 12] {
+        let cluster = start_ring().await;
+        apply_links(&cluster, &extend_ring(&[(0, 6), (3, 6)]), "").await.unwrap();
+        cluster.start_joining_node(NEW_NODE).await.unwrap();
+        let replica = cluster.get_node(NodeId(3)).unwrap();
+        while replica.store.list_copies().iter().all(|copy| copy.home != NEW_NODE) {
+            sleep(SECOND / 1000).await;
+        }
+        sleep(delay_ms * SECOND / 1000).await;
+        let nodes = [NodeId(0), NEW_NODE];
+        nodes.into_iter().for_each(|node| cluster.crash_node(node));
+        cluster.get_disk(NodeId(0)).restore_image(DiskImage::default());
+        for node in nodes {
+            cluster.start_node(node).await.unwrap();
+        }
+        sleep(30 * SECOND).await;
+        let script = "6: INSERT INTO events VALUES ('a') => INSERT 0 1
+                      1: SELECT id FROM events => [a]";
+        check_script(&cluster, script).await;
+    }
+}

@@ -146,11 +146,17 @@ fn check_damaged_candidates(context: &Context, state: &CopyState) -> Result<()> 
     let configuration = context.get_configuration();
     let is_new_node = configuration.joining_nodes.contains(context.node)
         && configuration.was_readable == Some(false);
-    let has_dropped_candidate = !is_new_node
-        && configuration.get_candidates(context.node).len() == 1
+    let has_dropped_candidate = configuration.get_candidates(context.node).len() == 1
         && context.list_neighbours(context.node).len() > 1;
     let last_position = state.get_last_position().max(state.log.get_bounds().watermark);
-    if damaged.is_empty() || last_position.incarnation == 0 && !has_dropped_candidate {
+    // An added node may have crashed after it sent the configuration that begins an incarnation.
+    let has_no_write = match is_new_node {
+        true => {
+            last_position.incarnation == 0 || last_position.sequence <= last_position.incarnation
+        }
+        false => last_position.incarnation == 0 && !has_dropped_candidate,
+    };
+    if damaged.is_empty() || has_no_write {
         return Ok(());
     }
     Err(create_refusal(format!(
