@@ -284,8 +284,9 @@ Found by independent testers, models, on running nodes.
   Fixed: a small file has a hash of each table's saved rows (`diverged_rows_are_not_offered_again_after_the_drop_of_another_table`). A total row count in the log needs no file, but
   a `DROP` could then hide rows that a second recovery has lost.
 - **Removed homes:** a former replica frees its rows only after a reply of a current copy, and a removed home has none.
+  So `VACUUM FULL` failed there for ever. It now frees them (`vacuum_full_removes_the_rows_of_a_removed_node_from_its_replicas`). The background task does not, because a forced recovery can discard a removal.
 - **Full voters:** the disk reserve has 256 KiB for the catalog files, which are rewritten whole.
-- **Fix:** not attempted for the last two.
+- **Fix:** not attempted for the last.
 - **Cost:** none.
 
 ## An unforced removal hid the rows of a disk that returned later

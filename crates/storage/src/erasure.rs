@@ -67,7 +67,14 @@ impl Erasure<'_> {
                     .iter()
                     .any(|&id| !state.fragment.get_table(id).parts.is_empty())
             };
-            if has_rows() {
+            let topology = context.mesh.get_topology();
+            if copy.home.index() < topology.get_index_count() && !topology.contains(copy.home) {
+                // The removal has discarded the rows, and left no current copy to compare them with.
+                copy.update_state(|state| {
+                    state.fragment = state.fragment.strip_rows();
+                    state.log.request_checkpoint();
+                });
+            } else if has_rows() {
                 free_obsolete_rows(context, copy).await;
             }
             return if has_rows() {

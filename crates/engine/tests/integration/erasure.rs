@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cutwise_engine::TestCluster;
-use cutwise_storage::Disk;
+use cutwise_storage::{Disk, DiskImage};
 use cutwise_types::NodeId;
 use tokio::time::sleep;
 
 use crate::harness::{build_ring, check_script};
+use crate::membership::apply_links;
 
 /// Is the greatest balance, so that it is also a bound of zone maps and statistics.
 const SECRET: f64 = 8.123_456_789_012_345e200;
@@ -117,4 +118,19 @@ async fn vacuum_full_removes_the_deleted_rows_of_replicated_tables() {
     assert_eq!(list_files_with_secret(&cluster).len(), 4);
     check_script(&cluster, "2: VACUUM FULL => VACUUM").await;
     assert_eq!(list_files_with_secret(&cluster), BTreeSet::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn vacuum_full_removes_the_rows_of_a_removed_node_from_its_replicas() {
+    let cluster = start_cluster_with_deleted_rows().await;
+    apply_links(&cluster, &[(0, 2), (2, 3), (3, 0)], "FORCE").await.unwrap();
+    cluster.crash_node(NodeId(1));
+    cluster.get_disk(NodeId(1)).restore_image(DiskImage::default());
+    sleep(Duration::from_secs(30)).await;
+    assert_ne!(list_files_with_secret(&cluster), BTreeSet::new());
+    check_script(&cluster, "3: VACUUM FULL customers => VACUUM").await;
+    assert_eq!(list_files_with_secret(&cluster), BTreeSet::new());
+    cluster.start_node(NodeId(0)).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    check_script(&cluster, "0: SELECT count(*) FROM customers => [0]").await;
 }
