@@ -37,8 +37,8 @@ const OVERLOAD_WAIT_SECONDS: f64 = 6.0;
 const SIMILAR_COST_RATIO: f64 = 2.0;
 /// This many pipelines may run whatever their cost.
 const MIN_RUNNING_COUNT: usize = 3;
-/// A pipeline is expected to wait for this part of the time that it has waited.
-const FUTURE_WAIT_RATIO: f64 = 0.5;
+/// A pipeline is expected to keep its speed, but to wait at most this many times as long as it has.
+const MAX_FUTURE_WAIT_RATIO: f64 = 3.0;
 /// The cores are busy if they delay a pipeline by this part of its own time.
 const BUSY_WAIT_RATIO: f64 = 0.25;
 /// The weight of a new measurement.
@@ -168,11 +168,11 @@ impl Backlog {
         let competing_seconds = state.estimate_wait_seconds(remaining_seconds, Some(id));
         // That includes all other causes, such as a slow machine.
         let waited_seconds = progress.start_time.elapsed().as_secs_f64() - progress.cpu_seconds;
+        let ratio = (remaining_seconds / progress.cpu_seconds).min(MAX_FUTURE_WAIT_RATIO);
         Some(Forecast {
             work: progress.work,
             total_seconds,
-            local_seconds: remaining_seconds
-                + competing_seconds.max(FUTURE_WAIT_RATIO * waited_seconds),
+            local_seconds: remaining_seconds + competing_seconds.max(ratio * waited_seconds),
             has_competition: competing_seconds > BUSY_WAIT_RATIO * remaining_seconds,
         })
     }
@@ -348,7 +348,7 @@ mod tests {
         assert_eq!(summarize(&second), (1.0, 1.75, true));
         backlog.remove_entry(second.id);
         tokio::time::sleep(Duration::from_millis(2125)).await;
-        assert_eq!(summarize(&first), (1.0, 1.875, false));
+        assert_eq!(summarize(&first), (1.0, 6.875, false));
     }
 
     #[test]

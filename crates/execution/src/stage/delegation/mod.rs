@@ -111,6 +111,8 @@ struct RemoteRun<'a> {
 
 impl Drop for RemoteRun<'_> {
     fn drop(&mut self) {
+        let Self { host, forecast, is_running, .. } = *self;
+        tracing::debug!(?host, ?forecast, is_abandoned = is_running, "a delegation has ended");
         self.delegation.state.running.lock().remove(&self.id);
         if self.is_running {
             let request = encode_message(&DelegationRequest::Cancel(self.id));
@@ -318,17 +320,10 @@ impl Delegation {
                 }
                 None => Outcome::TooLarge,
             };
-            let is_too_large = matches!(outcome, Outcome::TooLarge);
-            tracing::debug!(
-                ?host,
-                ?forecast,
-                is_too_large,
-                is_lost = run.is_running,
-                "a delegation has ended"
-            );
             let (bytes, cpu_time) = match outcome {
                 Outcome::Rows { bytes, cpu_time } => (bytes, cpu_time),
                 Outcome::TooLarge => {
+                    tracing::debug!(max_bytes, "a delegated pipeline is too large");
                     self.state.exceeded_limits.lock().put(forecast.work.shape, max_bytes);
                     return None;
                 }
