@@ -1,6 +1,7 @@
 """Writes to several homes: an erasure, a rollup that stays on its homes, and changes of that rollup."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from datetime import timedelta
 
 import numpy as np
@@ -83,20 +84,21 @@ def run_erasure(
         connection.execute(f"DELETE FROM {customer_rows}")
 
 
-def time_local_rollups(context: StepContext) -> float:
-    """Returns the longest time in which one of the largest homes rolls up its own rows."""
+def time_local_rollups(context: StepContext, home_count: int) -> float:
+    """Returns the longest time of the `home_count` largest homes, which each roll up their own rows at once."""
+    statement = f"INSERT INTO {ROLLUP_TABLE} SELECT {ROLLUP_COLUMNS} FROM {RECENT_READINGS} GROUP BY 1, 2"
 
-    def time_local_rollup(node: int) -> float:
-        with context.cluster.connect_to_node(context.grid.names[node]) as connection:
-            connection.execute("SET cutwise.scope = 'local'")
-            return time_statement(
-                connection,
-                f"INSERT INTO {ROLLUP_TABLE} SELECT {ROLLUP_COLUMNS} FROM {RECENT_READINGS} GROUP BY 1, 2",
-            )[1]
+    def connect_to_home(node: int) -> psycopg.Connection:
+        connection = context.cluster.connect_to_node(context.grid.names[node])
+        stack.enter_context(connection).execute("SET cutwise.scope = 'local'")
+        return connection
 
-    nodes = np.argsort(context.grid.row_counts)[-COMPARED_HOME_COUNT:]
-    with ThreadPoolExecutor(len(nodes)) as threads:
-        return max(threads.map(time_local_rollup, nodes))
+    nodes = np.argsort(context.grid.row_counts)[-home_count:]
+    with ExitStack() as stack, ThreadPoolExecutor(len(nodes)) as threads:
+        connections = list(threads.map(connect_to_home, nodes))
+        return max(
+            threads.map(lambda each: time_statement(each, statement)[1], connections)
+        )
 
 
 def run_rollup(context: StepContext, connection: psycopg.Connection) -> None:
@@ -104,17 +106,19 @@ def run_rollup(context: StepContext, connection: psycopg.Connection) -> None:
         f"SELECT cutwise_node, count(*) FROM {RECENT_READINGS} GROUP BY 1 ORDER BY 1"
     ).fetchall()
 
-    def run_checked(name: str, statement: str, factor: int, details: str = "") -> None:
-        """Afterwards each home's rollup must count each of its readings `factor` times."""
-        cursor, seconds = time_statement(connection, statement)
+    def has_counts(factor: int) -> bool:
+        """Whether each home's rollup counts each of its readings `factor` times."""
         counts = connection.execute(
             f"SELECT cutwise_node, sum(reading_count) FROM {ROLLUP_TABLE} GROUP BY 1 ORDER BY 1"
         ).fetchall()
-        is_exact = counts == [
+        return counts == [
             (home, factor * count) for home, count in expected_counts if factor
         ]
+
+    def run_checked(name: str, statement: str, factor: int, details: str = "") -> None:
+        cursor, seconds = time_statement(connection, statement)
         context.record_result(
-            name, seconds, is_exact, f"{cursor.statusmessage}{details}"
+            name, seconds, has_counts(factor), f"{cursor.statusmessage}{details}"
         )
 
     run_checked("create_table_as", f"CREATE TABLE {ROLLUP_TABLE} AS {ROLLUP_QUERY}", 1)
@@ -123,7 +127,7 @@ def run_rollup(context: StepContext, connection: psycopg.Connection) -> None:
         f"UPDATE {ROLLUP_TABLE} SET reading_count = 2 * reading_count",
         2,
     )
-    local_seconds = time_local_rollups(context)
+    local_seconds = time_local_rollups(context, COMPARED_HOME_COUNT)
     run_checked("truncate", f"TRUNCATE {ROLLUP_TABLE}", 0)
     run_checked(
         "insert_select",
@@ -131,6 +135,9 @@ def run_rollup(context: StepContext, connection: psycopg.Connection) -> None:
         1,
         f"; the slowest of the {COMPARED_HOME_COUNT} largest homes takes {local_seconds:.2f} s by itself",
     )
+    connection.execute(f"TRUNCATE {ROLLUP_TABLE}")
+    seconds = time_local_rollups(context, len(context.grid.names))
+    context.record_result("one_client_on_each_home", seconds, has_counts(1))
 
 
 def run_step(context: StepContext) -> None:
