@@ -74,6 +74,14 @@ pub(crate) enum Request {
     ListVersions,
 }
 
+impl Request {
+    /// Whether the reply is a chunk, which has background priority. The request has that of a write:
+    /// otherwise it waits behind the chunks that its node sends to the same neighbour.
+    pub fn is_download(&self) -> bool {
+        matches!(self, Self::ReadSegment { .. } | Self::ReadIdChunks { .. })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct WatermarkReport {
     /// The last confirmed entry.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
-use cutwise_transport::{Message, Service};
+use cutwise_transport::{Class, Message, Service};
 use cutwise_types::{NodeId, Result};
 use serde::Serialize;
 use tokio::sync::Semaphore;
@@ -32,10 +32,18 @@ impl Store {
         while let Some(Message { source, payload, reply_address, .. }) = subscription.recv().await {
             let (store, permit) = (self.clone(), permits.clone().acquire_owned().await);
             context.spawn_task(async move {
-                let result = store.handle_request(source, &payload).await;
+                let request = decode_message::<(NodeId, Request)>(&payload);
+                let is_download = request.as_ref().is_ok_and(|(_, request)| request.is_download());
+                let result = match request {
+                    Ok((home, request)) => store.handle_request(source, home, request).await,
+                    Err(error) => Err(error),
+                };
                 let reply =
                     result.unwrap_or_else(|error| encode_message(&Result::<()>::Err(error)));
-                if let Some(address) = reply_address {
+                if let Some(mut address) = reply_address {
+                    if is_download {
+                        address.class = Class::Background;
+                    }
                     store.get_context().mesh.reply(address, reply);
                 }
                 drop(permit);
@@ -43,9 +51,13 @@ impl Store {
         }
     }
 
-    async fn handle_request(&self, source: NodeId, payload: &[u8]) -> Result<Bytes> {
+    async fn handle_request(
+        &self,
+        source: NodeId,
+        home: NodeId,
+        request: Request,
+    ) -> Result<Bytes> {
         let context = self.get_context();
-        let (home, request): (NodeId, Request) = decode_message(payload)?;
         if let Request::Describe = request {
             return encode_reply(CopyReport::new(
                 context,

@@ -556,3 +556,27 @@ async fn concurrent_refills_in_implicit_transactions_leave_the_rows_of_one() {
     assert_eq!(join_all([0, 2].map(refill)).await.iter().filter(|&&is_ok| is_ok).count(), 1);
     check_script(cluster, "1: SELECT count(*), count(DISTINCT id) FROM counters => [4|1]").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_homes_that_replicate_each_other_use_both_directions_of_their_link() {
+    let topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
+    let cluster =
+        &TestCluster::start(topology, "CREATE TABLE events (id BIGINT)", 1).await.unwrap();
+    sleep(5 * SECOND).await;
+    let time_insertion = async |node: u16, delay: Duration, factor: u32| {
+        sleep(delay).await;
+        let (start_time, rows) = (Instant::now(), "generate_series(1::bigint, 60000) AS id");
+        let text = format!("INSERT INTO events SELECT id * id * {factor} % 2147483647 FROM {rows}");
+        cluster.run_sql(NodeId(node), &text).await.unwrap();
+        start_time.elapsed()
+    };
+    let single_time = time_insertion(0, Duration::ZERO, 1_000_003).await;
+    let times = tokio::join!(
+        time_insertion(0, SECOND, 1_000_033),
+        time_insertion(1, SECOND * 6 / 5, 1_000_037)
+    );
+    assert!(
+        times.0.max(times.1) < single_time.mul_f64(1.2),
+        "{times:?}, and {single_time:?} alone"
+    );
+}

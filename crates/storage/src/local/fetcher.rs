@@ -222,7 +222,7 @@ pub(crate) async fn download_segment(
     let timeout = context.get_download_timeout(source, CHUNK_BYTES * CHUNK_WINDOW);
     let read_chunk = |offset| {
         let request = Request::ReadSegment { id, offset };
-        context.call_peer::<SegmentChunk>(source, copy.home, request, Class::Background, timeout)
+        context.call_peer::<SegmentChunk>(source, copy.home, request, Class::Write, timeout)
     };
     let first_chunk = read_chunk(0).await?;
     if !make_room(context, first_chunk.segment_bytes).await || context.space.is_full() {

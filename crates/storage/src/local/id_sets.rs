@@ -236,7 +236,7 @@ pub(crate) async fn download_set(
     );
     let read_chunks = |indexes| {
         let request = Request::ReadIdChunks { hash, indexes };
-        context.call_peer::<Vec<Bytes>>(source, copy.home, request, Class::Background, timeout)
+        context.call_peer::<Vec<Bytes>>(source, copy.home, request, Class::Write, timeout)
     };
     let mut replies = stream::iter(absent_indexes)
         .chunks(CHUNKS_PER_REQUEST)
