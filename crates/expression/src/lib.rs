@@ -24,6 +24,7 @@ pub use coerce::{
     Coercion, MAX_VARCHAR_LENGTH, Operand, Resolver, can_coerce, find_common_type,
     is_identity_cast, is_wrapping_cast,
 };
+pub use enclosure::has_enclosable_operands;
 pub use evaluate::{evaluate, evaluate_all, evaluate_constant, evaluate_predicate};
 pub use expr::{ColumnId, Expr, Field};
 pub use fold::fold_constants;

@@ -14,7 +14,7 @@ const COLUMNS: &str =
 const MAX_PLAN_COUNT: u64 = 40;
 
 /// `KEY` is a key column, and `TABLE` the table.
-const QUERIES: [&str; 15] = [
+const QUERIES: [&str; 18] = [
     "SELECT KEY, at, lag(at) OVER (PARTITION BY KEY ORDER BY at) FROM TABLE",
     "SELECT KEY, at, value, lag(value, 2, 7) OVER w, lead(amount, 3) OVER w FROM TABLE
      WINDOW w AS (PARTITION BY KEY ORDER BY at DESC NULLS LAST)",
@@ -29,6 +29,10 @@ const QUERIES: [&str; 15] = [
      count(value) OVER (w ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) FROM TABLE WINDOW w AS (PARTITION BY KEY ORDER BY at DESC)",
     "SELECT KEY, at, avg(amount) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND '2 hours' PRECEDING),
      max(amount) OVER (w ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM TABLE WINDOW w AS (PARTITION BY KEY, value > 0 ORDER BY at)",
+    "SELECT * FROM (SELECT DISTINCT ON (KEY, at) KEY, at, value, amount FROM TABLE ORDER BY KEY, at, amount) first_rows",
+    "SELECT KEY, at, amount, row_number() OVER w, count(*) OVER w, lag(value) OVER w FROM TABLE WINDOW w AS (PARTITION BY at, KEY)",
+    "SELECT KEY, at, amount, ntile(3) OVER w, sum(value) OVER w, first_value(at) OVER w FROM TABLE
+     WINDOW w AS (PARTITION BY KEY, at::date, value > 0 ORDER BY amount DESC)",
     "SELECT KEY, at, count(*) FROM TABLE GROUP BY 1, 2 HAVING count(*) > 1",
     "SELECT KEY, date_trunc('day', at), max(value), sum(amount) FROM TABLE GROUP BY 1, 2",
     "SELECT KEY, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount::float8), count(*) FROM TABLE GROUP BY 1",

@@ -2,7 +2,8 @@
 
 use std::cmp::Ordering;
 
-use cutwise_types::{Column, ColumnData, Value};
+use cutwise_types::simd::{map_pairs, take_indexes};
+use cutwise_types::{Column, ColumnData, Text, Value};
 use foldhash::HashSet;
 
 use super::datum::{Datum, Primitives, align_decimals};
@@ -13,7 +14,8 @@ const MAX_SCANNED_LIST_LENGTH: usize = 6;
 
 pub fn compare_inputs(comparison: Function, left: &Datum, right: &Datum) -> Option<Vec<bool>> {
     let integers = (left.as_integers().zip(right.as_integers()))
-        .or_else(|| left.as_lengths().zip(right.as_lengths()));
+        .or_else(|| left.as_lengths().zip(right.as_lengths()))
+        .or_else(|| rank_texts(left.as_column()?, right.as_column()?));
     if let Some((left, right)) =
         integers.or_else(|| align_decimals(left, right).map(|(left, right, _)| (left, right)))
     {
@@ -52,6 +54,43 @@ pub fn compare_inputs(comparison: Function, left: &Datum, right: &Datum) -> Opti
         }
         _ => None,
     }
+}
+
+/// Evaluates `left IS NOT DISTINCT FROM right`.
+pub fn test_identity(left: &Datum, right: &Datum, row_count: usize) -> Option<Vec<bool>> {
+    let is_equal = compare_inputs(Function::Equal, left, right)?;
+    let [left_nulls, right_nulls] = [left, right]
+        .map(|input| input.get_nulls(row_count).unwrap_or_else(|| vec![false; row_count].into()));
+    let null_counts =
+        map_pairs(&left_nulls, &right_nulls, |left, right| u8::from(left) + u8::from(right));
+    Some(map_pairs(&is_equal, &null_counts, |is_equal, count| {
+        is_equal & (count == 0) | (count == 2)
+    }))
+}
+
+/// Returns integers that compare as the texts of two columns do, if their dictionaries are short.
+fn rank_texts<'a>(
+    left: &Column,
+    right: &Column,
+) -> Option<(Primitives<'a, i64>, Primitives<'a, i64>)> {
+    const MIN_ROWS_PER_ENTRY: usize = 8;
+    let (
+        ColumnData::Text { dictionary, codes },
+        ColumnData::Text { dictionary: right_dictionary, codes: right_codes },
+    ) = (&left.data, &right.data)
+    else {
+        return None;
+    };
+    (MIN_ROWS_PER_ENTRY * (dictionary.len() + right_dictionary.len()) <= codes.len())
+        .then_some(())?;
+    let mut texts = Vec::from_iter(dictionary.iter().chain(right_dictionary.iter()));
+    texts.sort_unstable();
+    let rank_rows = |dictionary: &[Text], codes| {
+        let ranks =
+            dictionary.iter().map(|text| texts.partition_point(|other| *other < text) as i64);
+        Primitives::Vector(take_indexes(&Vec::from_iter(ranks), codes).into())
+    };
+    Some((rank_rows(dictionary, codes), rank_rows(right_dictionary, right_codes)))
 }
 
 fn compare_primitives<'a, T: Copy>(

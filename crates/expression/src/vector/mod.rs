@@ -135,6 +135,11 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
             };
             return Some(ColumnData::Boolean(values).into());
         }
+        (IsNotDistinctFrom, [left, right]) => {
+            return Some(
+                ColumnData::Boolean(comparison::test_identity(left, right, row_count)?).into(),
+            );
+        }
         (InList, [Datum::Column(column), list @ ..]) => {
             return comparison::test_membership(column, list);
         }

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use cutwise_expression::{ColumnId, Expr, Function, evaluate};
+use cutwise_expression::{ColumnId, Expr, Finalizer, Function, evaluate};
 use cutwise_types::simd::{fold_slice, map_pairs, test_any};
 use cutwise_types::{Batch, Column, ColumnData, DataType, Result, Text, Value, compare_floats};
 
@@ -282,6 +282,23 @@ impl ExtremumAccumulator {
             }
         }
         self.extrema = ColumnData::Generic(extrema);
+    }
+}
+
+/// Returns the dividend and the divisor, if `expr` is a quotient or an average of numerics.
+pub(super) fn list_quotient_operands(expr: &Expr) -> Option<[Expr; 2]> {
+    let is_numeric = |expr: &Expr| matches!(expr.get_type(), DataType::Numeric(_));
+    match expr.as_call()? {
+        (Function::Divide, [dividend, divisor]) if is_numeric(dividend) && is_numeric(divisor) => {
+            Some([dividend.clone(), divisor.clone()])
+        }
+        // The sum of no value is NULL, so a count of zero divides nothing.
+        (Function::Finalize(Finalizer::Average), [count, sum])
+            if is_numeric(sum) && count.get_type().is_integer() =>
+        {
+            Some([sum.clone(), count.clone().cast_to(DataType::Numeric(None))])
+        }
+        _ => None,
     }
 }
 

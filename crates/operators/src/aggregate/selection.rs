@@ -58,6 +58,8 @@ pub(super) struct ValueBuffer<'a, T> {
     context: &'a LocalContext,
     /// A key plus the base is the value's integer in the mapping. `None` while there are no values.
     encoding: Option<(IntegerMapping, i64)>,
+    /// Is given if the values are intervals, whose lengths `encoding` applies to.
+    has_days: Option<bool>,
     keys: Vec<T>,
     page_groups: Vec<u32>,
     /// For each group, the index after its last key, or zero.
@@ -71,6 +73,7 @@ impl<'a, T: Key> ValueBuffer<'a, T> {
         Self {
             context,
             encoding: None,
+            has_days: None,
             keys: Vec::new(),
             page_groups: Vec::new(),
             ends: Vec::new(),
@@ -80,6 +83,16 @@ impl<'a, T: Key> ValueBuffer<'a, T> {
 
     /// `values` has no NULL. Returns false, and adds nothing, if they do not fit `T` or the memory.
     pub fn try_add(&mut self, groups: &[u32], group_count: usize, values: &Column) -> bool {
+        let (has_days, values) = match &values.data {
+            ColumnData::Interval { has_days, lengths } => {
+                (Some(*has_days), &ColumnData::Integer(lengths.clone()).into())
+            }
+            _ => (None, values),
+        };
+        if self.encoding.is_some() && has_days != self.has_days {
+            return false;
+        }
+        self.has_days = has_days;
         self.encoding = self.encoding.or_else(|| T::choose_encoding(values));
         let keys = self
             .encoding
@@ -202,7 +215,10 @@ impl<'a, T: Key> ValueBuffer<'a, T> {
             IntegerMapping::DoubleBits => flip_negative_bits(base + key.into()),
             _ => base + key.into(),
         });
-        mapping.restore_values(integers).into()
+        match self.has_days {
+            Some(has_days) => ColumnData::Interval { has_days, lengths: integers }.into(),
+            None => mapping.restore_values(integers).into(),
+        }
     }
 
     /// Returns false unless the stored keys and `byte_count` further bytes fit the memory.

@@ -12,7 +12,7 @@ use cutwise_types::{Batch, Column, DataType, Result};
 
 use super::Aggregator;
 use super::count::Counter;
-use super::extremum::ExtremumAccumulator;
+use super::extremum::{ExtremumAccumulator, list_quotient_operands};
 use super::ordered::{OrderedAccumulator, append_groups, list_inputs, remove_groups};
 use super::row_mask::{list_remaining_rows, mask_failing_rows, should_mask};
 use super::shared::SharedExpressions;
@@ -203,13 +203,11 @@ impl<'a> Accumulator<'a> {
         chunk: &Batch,
         is_skipped: Option<&[bool]>,
     ) -> Result<()> {
-        let is_numeric = |expr: &Expr| matches!(expr.get_type(), DataType::Numeric(_));
         if let Self::Extremum(extrema) = self
-            && let Some((Function::Divide, operands)) = call.arguments[0].as_call()
             && *call.arguments[0].get_type() == DataType::Numeric(None)
-            && operands.iter().all(is_numeric)
+            && let Some(operands) = list_quotient_operands(&call.arguments[0])
         {
-            let operands = evaluate_all(operands, columns, chunk)?;
+            let operands = evaluate_all(&operands, columns, chunk)?;
             let (groups, quotients) =
                 extrema.divide_candidates(adder.groups, adder.group_count, operands)?;
             return self.add_inputs(call, &mut adder.select_rows(&groups), quotients, None);

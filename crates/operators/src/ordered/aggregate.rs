@@ -10,6 +10,7 @@ use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
 use super::distinct_count::estimate_distinct_count;
 use super::repeats::RepeatedRows;
+use super::unique_groups::NearlyUniqueGroups;
 use super::{
     Attempt, BoxedCursor, Cursor, EncodedKey, KeyIndexes, Outcome, ReadOptions, Source,
     StateMemory, TimeGroups, find_time_column, get_times, project_rows,
@@ -42,7 +43,8 @@ pub(crate) fn aggregate_in_order(
         return Ok((Outcome::DECLINED, 0));
     };
     let outcome = Outcome::from_attempt(|emitted_time| {
-        let mut groups = OrderedAggregate::open(aggregate, time_index, source, filters, context)?;
+        let mut groups =
+            OrderedAggregate::open(aggregate, time_index, source, filters, false, context)?;
         while let Some(rows) = groups.read_rows()? {
             *emitted_time = get_times(&rows.columns[time_index])?.and_then(<[i64]>::last).copied();
             if sink(rows)?.is_break() {
@@ -85,12 +87,13 @@ pub(crate) fn find_aggregate_source<'a>(
         .filter(|source| estimate_group_count(aggregate, time_index, source, context).is_some())?;
     let summary = source.summary.clone().map_times(key, time)?;
     Some(Source::new(time_index, summary, move |filters| {
-        let mut groups = OrderedAggregate::open(aggregate, time_index, source, &filters, context)?;
-        groups.may_bypass = aggregate.is_optional;
+        let may_bypass = aggregate.is_optional;
+        let groups =
+            OrderedAggregate::open(aggregate, time_index, source, &filters, may_bypass, context)?;
         if aggregate.calls.is_empty() {
-            return Ok(Box::new(groups));
+            return Ok(groups);
         }
-        Ok(super::map_rows(Box::new(groups), time_index, move |groups, sink| {
+        Ok(super::map_rows(groups, time_index, move |groups, sink| {
             sink(filter_groups(aggregate, &filters, groups)?)
         }))
     }))
@@ -106,6 +109,31 @@ fn list_other_keys(aggregate: &Aggregate, time_index: usize) -> impl Iterator<It
     keys.filter(move |(index, _)| *index != time_index).map(|(_, (_, key))| key)
 }
 
+/// Estimates the distinct values of `bucket` in `source`, which reads `input` in the order of its time.
+pub(crate) fn estimate_bucket_count(
+    input: &Plan,
+    bucket: &Expr,
+    source: &Source<'_>,
+    context: &LocalContext,
+) -> u64 {
+    let count =
+        find_time_column(bucket).and_then(|time| source.summary.count_buckets(bucket, time));
+    count.unwrap_or(1).min(estimate_distinct_count(input, [bucket], context))
+}
+
+/// Whether many rows of `input` are probably alone with their values of `bucket` and `keys`.
+pub(crate) fn has_nearly_unique_groups<'k>(
+    input: &Plan,
+    bucket: &Expr,
+    keys: impl IntoIterator<Item = &'k Expr>,
+    source: &Source<'_>,
+    context: &LocalContext,
+) -> bool {
+    let group_count = estimate_distinct_count(input, keys, context)
+        .saturating_mul(estimate_bucket_count(input, bucket, source, context));
+    group_count >= source.summary.row_count / MAX_ROWS_PER_UNIQUE_GROUP
+}
+
 /// Returns `None` if a hash table or the partial aggregates of segments are faster.
 fn estimate_group_count(
     aggregate: &Aggregate,
@@ -114,10 +142,7 @@ fn estimate_group_count(
     context: &LocalContext,
 ) -> Option<u64> {
     let (input, key): (&Plan, _) = (&aggregate.input, &aggregate.group_by[time_index].1);
-    let bucket_count =
-        find_time_column(key).and_then(|time| source.summary.count_buckets(key, time));
-    let bucket_count =
-        bucket_count.unwrap_or(1).min(estimate_distinct_count(input, [key], context));
+    let bucket_count = estimate_bucket_count(input, key, source, context);
     let other_keys = list_other_keys(aggregate, time_index).filter(|other| {
         find_time_column(other).is_none_or(|time| Some(time) != find_time_column(key))
     });
@@ -169,8 +194,9 @@ impl<'a> OrderedAggregate<'a> {
         time_index: usize,
         source: Source<'a>,
         filters: &[RuntimeFilter],
+        may_bypass: bool,
         context: &'a LocalContext,
-    ) -> Attempt<Self> {
+    ) -> Attempt<BoxedCursor<'a>> {
         let keys = aggregate.group_by.iter().map(|(_, key)| key);
         let arguments = aggregate.calls.iter().flat_map(|(_, call)| call.list_expressions());
         let exprs = Vec::from_iter(keys.clone().chain(arguments));
@@ -180,23 +206,43 @@ impl<'a> OrderedAggregate<'a> {
                 Some((key.clone(), EncodedKey { index, ..key }))
             })
             .unzip();
-        let row_count = source.summary.row_count;
+        let (bucket, is_forced) = (
+            &aggregate.group_by[time_index].1,
+            context.resources.limits.min_ordered_row_count == 0,
+        );
+        let is_nearly_unique = |keys: &mut dyn Iterator<Item = &Expr>| {
+            has_nearly_unique_groups(&aggregate.input, bucket, keys, &source, context)
+        };
         let drops_single_rows = excludes_single_rows(aggregate, filters)
-            && estimate_group_count(aggregate, time_index, &source, context).is_some_and(|count| {
-                MAX_ROWS_PER_UNIQUE_GROUP * count >= row_count
-                    || context.resources.limits.min_ordered_row_count == 0
-            });
+            && (is_forced || is_nearly_unique(&mut list_other_keys(aggregate, time_index)));
+        let unique_key = encoded_key.clone().filter(|key| {
+            let mut keys = std::iter::once(&aggregate.group_by[key.index].1);
+            aggregate.group_by.len() > 2
+                && (is_nearly_unique(&mut keys) || is_forced && bucket.as_column().is_some())
+        });
         let filters = translate_filters(filters, &aggregate.group_by);
         let mut input = source.open_with_options(ReadOptions {
             filters,
             key,
-            prefers_whole_times: drops_single_rows,
+            prefers_whole_times: drops_single_rows || unique_key.is_some(),
         })?;
+        if let Some(encoded_key) = unique_key {
+            let (input, finder) =
+                (group_buckets(aggregate, time_index, input, context), Default::default());
+            return Ok(Box::new(NearlyUniqueGroups {
+                aggregate,
+                time_index,
+                encoded_key,
+                input,
+                finder,
+                context,
+            }));
+        }
         if drops_single_rows {
             input =
                 select_repeated_rows(aggregate, time_index, input, encoded_key.as_ref(), context);
         }
-        Ok(Self {
+        Ok(Box::new(Self {
             aggregate,
             time_index,
             context,
@@ -211,10 +257,10 @@ impl<'a> OrderedAggregate<'a> {
             key_bytes: 0,
             states: create_states(aggregate, context),
             row_count: 0,
-            may_bypass: false,
+            may_bypass,
             bypass_count: 0,
             memory: StateMemory::new(context),
-        })
+        }))
     }
 
     fn count_groups(&self) -> usize {
@@ -373,6 +419,20 @@ impl Cursor for OrderedAggregate<'_> {
     }
 }
 
+/// Appends the time bucket to the rows of `input`, and outputs whole buckets.
+fn group_buckets<'a>(
+    aggregate: &Aggregate,
+    time_index: usize,
+    input: BoxedCursor<'a>,
+    context: &'a LocalContext,
+) -> TimeGroups<'a> {
+    let mut outputs = cutwise_algebra::pass_fields(aggregate.input.get_fields());
+    let bucket_index = outputs.len();
+    outputs.push(aggregate.group_by[time_index].clone());
+    let input = project_rows(input, outputs, aggregate.input.get_column_ids(), context);
+    TimeGroups::new(input, bucket_index, context)
+}
+
 /// Drops each row of `input` that is alone in its group. The output ends with a further column.
 fn select_repeated_rows<'a>(
     aggregate: &'a Aggregate,
@@ -382,11 +442,8 @@ fn select_repeated_rows<'a>(
     context: &'a LocalContext,
 ) -> BoxedCursor<'a> {
     let columns = aggregate.input.get_column_ids();
-    let mut outputs = cutwise_algebra::pass_fields(aggregate.input.get_fields());
-    outputs.push(aggregate.group_by[time_index].clone());
-    let input = project_rows(input, outputs, columns.clone(), context);
     Box::new(RepeatedRows {
-        input: TimeGroups::new(input, columns.len(), context),
+        input: group_buckets(aggregate, time_index, input, context),
         time_index: columns.len(),
         columns,
         keys: list_other_keys(aggregate, time_index).collect(),

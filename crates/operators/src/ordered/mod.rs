@@ -12,14 +12,18 @@ mod aggregate;
 mod distinct_count;
 mod encoded_key;
 mod merge;
+mod months;
 mod repeats;
 mod source;
 mod splice;
 mod streaming;
 mod text_interner;
 mod time_groups;
+mod unique_groups;
 
-pub(crate) use aggregate::{aggregate_in_order, find_aggregate_source};
+pub(crate) use aggregate::{
+    aggregate_in_order, estimate_bucket_count, find_aggregate_source, has_nearly_unique_groups,
+};
 pub(crate) use cutwise_algebra::find_time_column;
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, ColumnData, Error, Result};

@@ -7,6 +7,7 @@ use cutwise_expression::{ColumnId, Expr, evaluate, evaluate_predicate};
 use cutwise_types::{Batch, ColumnData};
 
 use super::merge::sort_by_time;
+use super::months::{find_shifted_column, restore_order};
 use super::{
     Attempt, BoxedCursor, Cursor, EncodedKey, RunMerger, StateMemory, find_aggregate_source,
     find_time_column, get_times, is_ascending,
@@ -145,8 +146,10 @@ impl<'a> Source<'a> {
 
     pub fn find(plan: &'a Plan, time: ColumnId, context: &'a LocalContext) -> Option<Self> {
         let time_index = plan.get_column_ids().iter().position(|&id| id == time)?;
-        if let Some(pipeline) = ScanPipeline::from_plan(plan, context) {
-            return pipeline.find_source(time_index, context);
+        if let Some(pipeline) = ScanPipeline::from_plan(plan, context)
+            && let Some(source) = pipeline.find_source(time_index, context)
+        {
+            return Some(source);
         }
         match plan {
             Plan::Reference { id, .. } => {
@@ -168,14 +171,17 @@ impl<'a> Source<'a> {
                 }))
             }
             Plan::Project { input, columns: outputs } => {
-                let input_time = find_time_column(&outputs[time_index].1)?;
+                let expr = &outputs[time_index].1;
+                let is_monotone = find_time_column(expr).is_some();
+                let input_time = find_time_column(expr).or_else(|| find_shifted_column(expr))?;
                 let (source, columns) =
                     (Self::find(input, input_time, context)?, input.get_column_ids());
-                let summary =
-                    source.summary.clone().map_times(&outputs[time_index].1, input_time)?;
+                let mut summary = source.summary.clone().map_times(expr, input_time)?;
+                summary.sample_times.sort();
                 Some(Self::new(time_index, summary, move |filters| {
                     let input = source.open_cursor(translate_filters(&filters, outputs))?;
-                    Ok(project_rows(input, outputs.clone(), columns, context))
+                    let rows = project_rows(input, outputs.clone(), columns, context);
+                    Ok(if is_monotone { rows } else { restore_order(rows, time_index, context) })
                 }))
             }
             Plan::UnionAll { inputs, .. } => Self::from_union(plan, inputs, time_index, context),

@@ -1,5 +1,6 @@
 //! Window functions.
 
+mod buckets;
 mod frame;
 mod frame_aggregate;
 mod functions;
@@ -13,12 +14,13 @@ mod totals;
 
 use std::sync::Arc;
 
-use cutwise_algebra::{Ranking, Window};
+use buckets::{find_bucket_source, stream_buckets};
+use cutwise_algebra::{Ranking, Window, WindowFunction};
 use cutwise_types::{Column, ColumnData, Result, Value};
 use frame::Page;
 use rows::SortedRows;
 pub(crate) use selection::{Selection, drop_unread_columns, find_filtered_window};
-pub(crate) use streaming::{find_window_source, has_ordered_input};
+pub(crate) use streaming::find_window_source;
 use top_rows::{RankLimit, stream_top_rows};
 
 use crate::LocalContext;
@@ -32,6 +34,31 @@ const WORKING_BYTES_PER_ROW: usize = 96;
 
 /// The batches may be longer than a chunk.
 pub(crate) fn stream_window(
+    window: &Window,
+    input: Input<'_>,
+    selection: Option<&Selection>,
+    context: &LocalContext,
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    match stream_buckets(window, input, selection, context, sink)? {
+        Some(flow) => Ok(flow),
+        None => evaluate_window(window, input, selection, context, sink),
+    }
+}
+
+/// Whether `window` outputs rows while it reads its input.
+pub(crate) fn has_ordered_input(window: &Window, context: &LocalContext) -> bool {
+    use WindowFunction::{DenseRank, Rank, RowNumber};
+    let mut functions = window.calls.iter().map(|(_, call)| &call.function);
+    let may_limit_ranks =
+        functions.all(|function| matches!(function, RowNumber | Rank | DenseRank));
+    streaming::can_stream(window, context)
+        || find_bucket_source(window, Input::Plan(&window.input), may_limit_ranks, context)
+            .is_some()
+}
+
+/// As [`stream_window`], for all partitions at once.
+fn evaluate_window(
     window: &Window,
     input: Input<'_>,
     selection: Option<&Selection>,

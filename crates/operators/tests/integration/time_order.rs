@@ -171,6 +171,13 @@ impl Generator {
                     columns.into_iter().map(|column| (self.allocator.allocate_id(), column)),
                 );
                 outputs[0].1 = self.generate_bucket(outputs[0].1.clone());
+                if self.rng.random_bool(0.3) {
+                    // The first hour is on January 30, and the others on January 31.
+                    let time = shift_time(outputs[0].1.clone(), 30 * 1440 - 60);
+                    let shift = Value::Interval(Interval { months: 1, days: -59, microseconds: 0 });
+                    let operands = vec![time, Expr::literal(shift, DataType::Interval)];
+                    outputs[0].1 = Expr::call(Function::Add, operands, DataType::Timestamp);
+                }
                 input.project(outputs)
             }
             2 => {
@@ -285,7 +292,10 @@ impl Generator {
                 FrameUnit::Range,
                 [
                     FrameBound::KeyValue(shift_time(key.expr.clone(), -3 * length)),
-                    FrameBound::CurrentRow,
+                    match self.rng.random() {
+                        true => FrameBound::CurrentRow,
+                        false => FrameBound::KeyValue(shift_time(key.expr.clone(), first / 2)),
+                    },
                 ],
             ),
             _ => {
@@ -368,6 +378,38 @@ impl Generator {
         }
         let partition_by = self.generate_keys(&columns);
         Plan::Window(Box::new(Window { input, partition_by, order_by, tie_breakers, calls }))
+    }
+
+    /// Adds a window whose partitions are within time buckets.
+    fn add_bucket_window(&mut self, input: Plan) -> Plan {
+        use WindowFunction::{Aggregate, DenseRank, Rank, RowNumber};
+        let columns = list_columns(&input);
+        let Plan::Window(mut window) = self.add_window(input) else { unreachable!() };
+        let index = self.rng.random_range(0..=window.partition_by.len());
+        window.partition_by.insert(index, self.generate_bucket(columns[0].clone()));
+        let id = self.allocator.allocate_id();
+        match self.rng.random_range(0..4) {
+            0 => return Plan::Window(window),
+            1 => {
+                let call = match self.rng.random() {
+                    true => AggregateCall::count_rows(),
+                    false => self.generate_aggregate_call(&columns),
+                };
+                let (start, end) = (FrameBound::Unbounded, FrameBound::Unbounded);
+                let frame = WindowFrame { unit: FrameUnit::Rows, start, end };
+                let (data_type, function) = (call.data_type.clone(), Aggregate(Box::new(call)));
+                window.calls =
+                    vec![(id, WindowCall { function, arguments: Vec::new(), frame, data_type })];
+                return Plan::Window(window);
+            }
+            _ => {}
+        }
+        window.order_by = vec![SortKey::ascending(self.choose_item(&columns[..4]))];
+        window.calls =
+            vec![(id, WindowCall::rank_rows(self.choose_item(&[RowNumber, Rank, DenseRank])))];
+        let operands = vec![Expr::column(id, DataType::BigInt), Expr::bigint(1)];
+        let comparison = self.choose_item(&[Function::LessOrEqual, Function::Greater]);
+        Plan::Window(window).filter(Expr::predicate(comparison, operands))
     }
 
     fn select_first_rows(&mut self, input: Plan) -> Plan {
@@ -625,9 +667,13 @@ impl Generator {
         let depth = self.rng.random_range(0..3);
         let input = self.generate_input(depth);
         match self.rng.random_range(0..4 + u32::from(allows_joins) * 2) {
+            0 if self.rng.random_bool(0.4) => self.add_bucket_window(input),
             0 => self.add_window(input),
             1 => {
-                let window = self.add_window(input);
+                let window = match self.rng.random_bool(0.2) {
+                    true => self.add_bucket_window(input),
+                    false => self.add_window(input),
+                };
                 self.add_selection(window)
             }
             2 if self.rng.random() => self.select_duplicates(input),
@@ -869,4 +915,45 @@ fn searches_by_key_and_time_match_a_join_of_all_rows() {
             );
         }
     }
+}
+
+#[test]
+fn a_percentile_of_durations_is_the_duration_of_the_percentile() {
+    let mut result_count = 0;
+    for seed in 0..40 {
+        let (mut generator, mut context) = (Generator::new(seed), create_context());
+        context.tables.insert(TableId(0), generator.generate_snapshot(240, 50));
+        if seed % 4 == 0 {
+            context.resources.limits = context.resources.limits.force_spilling(4);
+            context.resources.spill_storage = MemoryStorage::create(usize::MAX);
+        }
+        let (scan, ids) =
+            (generator.generate_scan(0), [(); 2].map(|()| generator.allocator.allocate_id()));
+        let columns = list_columns(&scan);
+        let start = Expr::literal(Value::Integer(-1430 * MINUTE), DataType::Timestamp);
+        let subtract_start =
+            |time| Expr::call(Function::Subtract, vec![time, start.clone()], DataType::Interval);
+        let select_percentile = |value: Expr| {
+            let fraction = Expr::literal(Value::Float(seed as f64 / 40.0), DataType::Double);
+            let call = AggregateCall::new(
+                AggregateFunction::PercentileDisc,
+                vec![fraction],
+                value.get_type().clone(),
+            );
+            let call = AggregateCall { order_by: vec![SortKey::ascending(value)], ..call };
+            scan.clone().aggregate(vec![(ids[0], columns[1].clone())], vec![(ids[1], call)])
+        };
+        let (key, time) =
+            (Expr::column(ids[0], DataType::BigInt), Expr::column(ids[1], DataType::Timestamp));
+        let durations = select_percentile(columns[0].clone())
+            .project(vec![(ids[0], key), (ids[1], subtract_start(time))]);
+        // An infinite time has no duration.
+        if let Ok(actual) =
+            run_plan(&select_percentile(subtract_start(columns[0].clone())), &context)
+        {
+            assert!(Ok(actual) == run_plan(&durations, &context), "seed {seed}");
+            result_count += 1;
+        }
+    }
+    assert!(result_count > 25, "only {result_count} plans had no error");
 }

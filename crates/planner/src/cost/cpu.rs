@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cutwise_algebra::{
     Aggregate, AggregateCall, AggregateFunction, Join, JoinKind, Plan, RangeCondition,
 };
-use cutwise_expression::{ColumnId, Expr, Finalizer, Function};
+use cutwise_expression::{ColumnId, Expr, Finalizer, Function, has_enclosable_operands};
 use cutwise_segment::{MAX_TEXT_DICTIONARY_LENGTH, MIN_PARTIAL_ROWS_PER_GROUP};
 use cutwise_types::DataType;
 use itertools::Itertools;
@@ -39,6 +39,8 @@ const QUOTIENT_SECONDS: (f64, f64) = (4e-9, 20e-9);
 /// or a correlation from such sums.
 const EXACT_RESULT_SECONDS: f64 = 30e-9;
 const STATISTIC_SECONDS: f64 = 200e-9;
+/// The share of these times that remains if only a comparison reads the result.
+const APPROXIMATED_COST_SHARE: f64 = 0.1;
 /// The time to add one entry to a hash table, and to output it.
 pub const ENTRY_SECONDS: f64 = 45e-9;
 /// The time to find one key in a hash table: the least, and the addition for a cache miss.
@@ -218,16 +220,26 @@ fn estimate_exact_arithmetic_seconds(operator: &Plan) -> f64 {
     for root in operator.list_expressions().into_iter().unique() {
         let is_summed = matches!(operator, Plan::Aggregate(_)) && is_quotient(root);
         seconds -= f64::from(is_summed) * (QUOTIENT_SECONDS.1 - QUOTIENT_SECONDS.0);
-        root.visit(&mut |expr| {
-            seconds += match expr.as_call() {
-                _ if is_quotient(expr) => QUOTIENT_SECONDS.1,
-                Some((Function::Finalize(Finalizer::Average), _)) => QUOTIENT_SECONDS.1,
-                Some((Function::Finalize(_), _)) => STATISTIC_SECONDS,
-                _ => 0.0,
-            }
-        });
+        seconds += estimate_exact_call_seconds(root, false);
     }
     seconds
+}
+
+/// Below a comparison that `is_approximated`, few rows need the exact results.
+fn estimate_exact_call_seconds(expr: &Expr, is_approximated: bool) -> f64 {
+    let Some((function, arguments)) = expr.as_call() else { return 0.0 };
+    let own_seconds = match function {
+        Function::Finalize(Finalizer::Average) => QUOTIENT_SECONDS.1,
+        Function::Finalize(_) => STATISTIC_SECONDS,
+        _ if is_quotient(expr) => QUOTIENT_SECONDS.1,
+        _ => 0.0,
+    };
+    let has_approximations =
+        is_approximated || function.is_comparison() && has_enclosable_operands(arguments);
+    let argument_seconds =
+        arguments.iter().map(|argument| estimate_exact_call_seconds(argument, has_approximations));
+    argument_seconds.sum::<f64>()
+        + own_seconds * if is_approximated { APPROXIMATED_COST_SHARE } else { 1.0 }
 }
 
 pub struct CpuModel {

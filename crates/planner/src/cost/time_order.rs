@@ -19,8 +19,8 @@ use crate::estimation::profile::Profile;
 const MIN_ROW_COUNT: f64 = 65_536.0;
 /// The time to merge one row into the order, and to find the state of its key.
 const ROW_SECONDS: f64 = 4e-9;
-/// The time of one row in one call with a queue for each key.
-const FRAME_SECONDS: f64 = 8e-9;
+/// The time of one row in one aggregate over a frame.
+const FRAME_SECONDS: f64 = 5e-9;
 /// As `ROW_SECONDS`, and to assign the row to its group.
 const AGGREGATED_ROW_SECONDS: f64 = 12e-9;
 const GROUP_SECONDS: f64 = 3e-9;
@@ -41,6 +41,14 @@ pub fn estimate_operator_seconds(
         return None;
     }
     match operator {
+        Plan::Window(window) if window.partition_by.iter().any(|key| is_ordered_by(input, key)) => {
+            let has_single_rows = input.profile.count_keys(&window.partition_by).total
+                > input.profile.row_count / 2.0;
+            Some(
+                row_count
+                    * if has_single_rows { AGGREGATED_ROW_SECONDS } else { SORTED_ROW_SECONDS },
+            )
+        }
         Plan::Window(window) if is_ordered_by(input, &window.order_by.first()?.expr) => {
             Some(row_count * (ROW_SECONDS + estimate_call_seconds(window)?))
         }

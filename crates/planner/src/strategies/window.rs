@@ -28,6 +28,9 @@ pub fn plan_window(
     let ranking = Ranking::from_window(window, predicate);
     inputs.iter_mut().for_each(|input| *input = limit_matches(planner, input, ranking.as_ref()));
     let window = Window { input: Plan::default(), ..window.clone() };
+    // Partitions within a time bucket have small halos, so ranking them beforehand saves nothing.
+    let has_buckets = window.partition_by.iter().any(|key| key.get_type().is_datetime());
+    let full_inputs = has_buckets.then(|| inputs.clone());
     // A row's rank on its node is at most its true rank.
     if let Some((limit, call_index)) = window.find_rank_limit(predicate) {
         for input in
@@ -39,7 +42,9 @@ pub fn plan_window(
     let keys = window.partition_by.clone();
     let mut results =
         planner.apply_to_partitions(&Plan::Window(Box::new(window.clone())), &inputs, &keys);
-    results.extend(inputs.iter().flat_map(|input| apply_window_in_place(planner, &window, input)));
+    for input in full_inputs.as_ref().unwrap_or(&inputs) {
+        results.extend(apply_window_in_place(planner, &window, input));
+    }
     results.extend(inputs.iter().flat_map(|input| join_with_totals(planner, input, &window)));
     Ok(results
         .iter()

@@ -103,6 +103,9 @@ fn no_plan_elects_a_directory_or_moves_the_shared_keys() {
         "SELECT kind, count(*) FROM faults JOIN switches w USING (section_id) JOIN states t ON t.switch_name = w.switch_name
          AND changed_at BETWEEN occurred_at AND occurred_at + INTERVAL '1 minute' WHERE cause < 20 AND NOT is_closed GROUP BY 1",
         "SELECT meter_id, max(total) FROM (SELECT meter_id, sum(energy) OVER (PARTITION BY meter_id ORDER BY read_at) AS total FROM readings) r GROUP BY 1 ORDER BY 2 LIMIT 20",
+        "SELECT sum(energy) FROM (SELECT DISTINCT ON (meter_id, read_at) energy FROM readings ORDER BY meter_id, read_at, energy) r",
+        "SELECT count(*) FROM (SELECT energy, sum(energy) OVER (PARTITION BY meter_id, read_at::date) AS total FROM readings) r WHERE 3 * energy > total",
+        "SELECT count(*) FROM (SELECT sum(energy) OVER (PARTITION BY meter_id, read_at::date ORDER BY read_at) AS total FROM readings) r WHERE total > 40",
     ] {
         let planned = grid.plan_query(&grid.bind_query(sql), PlannerOptions::default()).unwrap();
         let elects = planned.plan.root.contains_operator(&|plan| {

@@ -122,16 +122,14 @@ impl<'a> StreamingCall<'a> {
                     (&FrameBound::Offset(offset), FrameUnit::Rows) => orient(offset),
                     _ => None,
                 };
-                let offset = count_rows(end)?;
+                let end_time = find_time(end, key).filter(|_| find_time(start, key).is_some());
+                let offset = if end_time.is_some() { 0 } else { count_rows(end)? };
                 let start = match (start, frame.unit) {
                     (FrameBound::Unbounded, _) => FrameStart::Unbounded,
                     (_, FrameUnit::Rows) => {
                         FrameStart::EarlierRows(usize::try_from(offset - count_rows(start)?).ok()?)
                     }
-                    (FrameBound::KeyValue(time), _) if time.get_type() == key.expr.get_type() => {
-                        FrameStart::Time(time)
-                    }
-                    _ => return None,
+                    _ => FrameStart::Time(find_time(start, key)?, end_time),
                 };
                 let frames = Box::new(FrameAggregate::new(aggregate, start)?);
                 (
@@ -224,6 +222,12 @@ impl<'a> StreamingCall<'a> {
             });
         Ok(Arc::new(Column::concatenate(&[values, defaults]).take(&sources)))
     }
+}
+
+/// Returns the time at `bound`, if that is of the type of `key`.
+fn find_time<'a>(bound: &'a FrameBound, key: &SortKey) -> Option<&'a Expr> {
+    let FrameBound::KeyValue(time) = bound else { return None };
+    (time.get_type() == key.expr.get_type()).then_some(time)
 }
 
 /// Makes each count use the state of a sum that has the same values and frame, as in an average.

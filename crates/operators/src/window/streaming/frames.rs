@@ -1,4 +1,4 @@
-//! Counts, sums and extrema over frames that end at the current row.
+//! Counts, sums and extrema over frames that end at or before the current row.
 //!
 //! Values become 64-bit words. A double or an exact product takes a few *limbs*, each with its own sum.
 
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use cutwise_algebra::{AggregateCall, AggregateFunction};
 use cutwise_expression::{Expr, Function};
-use cutwise_types::simd::{find_min_max, map_pairs, map_slice, test_any};
+use cutwise_types::simd::{find_min_max, has_set_flag, map_pairs, map_slice, test_any};
 use cutwise_types::{Column, ColumnData, DataType, LIMB_BIT_COUNT, Value, is_negative_zero};
 
 use super::call::WindowRows;
@@ -28,8 +28,8 @@ pub(super) enum FrameStart<'a> {
     Unbounded,
     /// The frame has this many rows before its last one.
     EarlierRows(usize),
-    /// The least time in the frame.
-    Time(&'a Expr),
+    /// The least time in the frame, and the greatest one unless that is the row's own.
+    Time(&'a Expr, Option<&'a Expr>),
 }
 
 pub(super) struct FrameAggregate<'a> {
@@ -49,6 +49,7 @@ pub(super) struct FrameAggregate<'a> {
     max_word: u64,
     row_count: u64,
     last_start: i64,
+    last_end: i64,
     is_delayed: bool,
     /// For a sum: the number of values in each frame of the latest batch.
     pub value_counts: Vec<i64>,
@@ -56,6 +57,8 @@ pub(super) struct FrameAggregate<'a> {
 
 impl<'a> FrameAggregate<'a> {
     pub fn new(call: &'a AggregateCall, start: FrameStart<'a>) -> Option<Self> {
+        let has_earlier_end = matches!(start, FrameStart::Time(_, Some(_)));
+        (!has_earlier_end || !call.function.is_idempotent()).then_some(())?;
         (call.is_mergeable() && !call.is_distinct && call.order_by.is_empty()).then(|| Self {
             call,
             start,
@@ -72,6 +75,7 @@ impl<'a> FrameAggregate<'a> {
             max_word: 0,
             row_count: 0,
             last_start: i64::MIN,
+            last_end: i64::MIN,
             is_delayed: false,
             value_counts: Vec::new(),
         })
@@ -114,16 +118,23 @@ impl<'a> FrameAggregate<'a> {
     /// Returns the aggregate of each row's frame. A count is an integer, whatever the call's type.
     pub fn add_rows(&mut self, inputs: &WindowRows<'_>) -> Attempt<Column> {
         let row_count = inputs.keys.len();
-        let mut starts = None;
-        if let FrameStart::Time(start) = self.start {
+        let (mut starts, mut ends) = (None, None);
+        if let FrameStart::Time(start, end) = self.start {
             // Only the results of earlier rows are output during the padding.
             if inputs.rows.is_none() {
                 self.value_counts = vec![0; row_count];
                 return Ok(Column::nulls(row_count));
             }
             starts = Some(inputs.evaluate(start)?);
+            ends = end.map(|end| inputs.evaluate(end)).transpose()?;
         }
-        let bounds = starts.as_ref().map(|starts| self.check_starts(inputs, starts)).transpose()?;
+        let times = inputs.times;
+        let ends =
+            ends.as_ref().map(|ends| check_bounds(ends, times, &mut self.last_end)).transpose()?;
+        let starts = starts
+            .as_ref()
+            .map(|starts| check_bounds(starts, ends.or(times), &mut self.last_start));
+        let bounds = times.zip(starts.transpose()?).map(<[_; 2]>::from);
         self.row_count += row_count as u64;
         let factors = self.call.arguments.iter().flat_map(list_factors);
         let factors = factors.map(|factor| inputs.evaluate(factor)).collect::<Attempt<Vec<_>>>()?;
@@ -134,7 +145,7 @@ impl<'a> FrameAggregate<'a> {
         }
         bounds
             .into_iter()
-            .for_each(|[times, starts]| self.queue.add_rows(inputs.keys, times, starts));
+            .for_each(|[times, starts]| self.queue.add_rows(inputs.keys, times, starts, ends));
         if self.call.function == AggregateFunction::Count {
             self.sum_words(inputs, nulls, Vec::new())?;
             return Ok(ColumnData::Integer(std::mem::take(&mut self.value_counts)).into());
@@ -165,21 +176,6 @@ impl<'a> FrameAggregate<'a> {
             }
         };
         Ok(Column::new(data, Some(map_slice(&self.value_counts, |count| count == 0))))
-    }
-
-    /// Returns each row's time and the least one of its frame.
-    fn check_starts<'r>(
-        &mut self,
-        inputs: &WindowRows<'r>,
-        starts: &'r Column,
-    ) -> Attempt<[&'r [i64]; 2]> {
-        let (times, starts) =
-            inputs.times.zip(get_times(starts)?).ok_or(Interruption::Abandoned)?;
-        let is_leading = map_pairs(starts, times, |start, time| start > time);
-        require(!test_any(&is_leading, |is_leading| is_leading))?;
-        require(self.last_start <= starts[0] && is_ascending(starts))?;
-        self.last_start = starts[starts.len() - 1];
-        Ok([times, starts])
     }
 
     fn find_skipped_rows<'v>(
@@ -233,7 +229,7 @@ impl<'a> FrameAggregate<'a> {
             FrameStart::EarlierRows(count) => {
                 (Extent::Rows { length: count + 1, is_delayed: self.is_delayed }, count as u64 + 1)
             }
-            FrameStart::Time(_) => (Extent::Queue(&self.queue), self.queue.count_rows() as u64),
+            FrameStart::Time(..) => (Extent::Queue(&self.queue), self.queue.count_rows() as u64),
         };
         let max_word = self.max_word.max(self.splitter.get_max_limb()).saturating_add(1);
         require(max_word.saturating_mul(max_count << width) <= i64::MAX as u64)?;
@@ -294,6 +290,19 @@ impl<'a> FrameAggregate<'a> {
         let nulls = map_slice(&minima, |rank| rank == EMPTY_WORD);
         Ok(self.format.restore_column(map_slice(&minima, restore_word), Some(nulls)))
     }
+}
+
+/// Returns `bounds`, if they ascend from `last_bound` on and none exceeds its entry of `limits`.
+fn check_bounds<'b>(
+    bounds: &'b Column,
+    limits: Option<&[i64]>,
+    last_bound: &mut i64,
+) -> Attempt<&'b [i64]> {
+    let (limits, bounds) = limits.zip(get_times(bounds)?).ok_or(Interruption::Abandoned)?;
+    require(!has_set_flag(&map_pairs(bounds, limits, |bound, limit| bound > limit)))?;
+    require(*last_bound <= bounds[0] && is_ascending(bounds))?;
+    *last_bound = bounds[bounds.len() - 1];
+    Ok(bounds)
 }
 
 fn get_ring_length(start: FrameStart<'_>) -> usize {

@@ -96,7 +96,7 @@ pub(super) fn count_delayed_rows(window: &Window) -> usize {
     calls.map(|call| call.get_lookahead()).max().unwrap_or(0)
 }
 
-pub(crate) fn has_ordered_input(window: &Window, context: &LocalContext) -> bool {
+pub(super) fn can_stream(window: &Window, context: &LocalContext) -> bool {
     plan_calls(window, |time| Source::find_large(Input::Plan(&window.input), time, context))
         .is_some()
 }

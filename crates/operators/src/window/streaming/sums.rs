@@ -1,4 +1,4 @@
-//! Sums 64-bit words over frames that end at the current row. The arithmetic wraps.
+//! Sums 64-bit words over frames that end at or before the current row. The arithmetic wraps.
 //!
 //! A sum over a fixed number of rows is the difference of two running totals, of which a ring has the
 //! earlier. Rows leave frames of a length of time in the order of their arrival, so all partitions share
@@ -6,7 +6,9 @@
 
 use std::hint::select_unpredictable;
 
-use cutwise_types::simd::{map_indexed, map_pairs, prefetch_value, run_vectorized, swap_indexes};
+use cutwise_types::simd::{
+    extend_indexed, map_indexed, map_pairs, prefetch_value, run_vectorized, swap_indexes,
+};
 
 use super::delay::advance_position;
 
@@ -34,6 +36,8 @@ pub(super) struct RowQueue {
     dropped_count: usize,
     /// The entries that had left their frames before the latest batch, and then before each of its rows.
     expired_counts: Vec<u32>,
+    /// The same for the entries that had entered a frame. Empty if each row enters its own frame.
+    entered_counts: Vec<u32>,
 }
 
 impl RowQueue {
@@ -41,24 +45,59 @@ impl RowQueue {
         self.keys.len()
     }
 
-    /// `starts` has the least time of each row's frame. It ascends, and no start exceeds its row's time.
-    pub fn add_rows(&mut self, keys: &[u32], times: &[i64], starts: &[i64]) {
-        let mut count = self.expired_counts.last().map_or(0, |&count| count as usize);
-        self.dropped_count =
-            if 2 * count > self.keys.len() { std::mem::take(&mut count) } else { 0 };
+    /// `starts` has the least time of each row's frame, and `ends` the greatest. They ascend, and are at
+    /// most the row's time. The batch has all rows of its `times`.
+    pub fn add_rows(&mut self, keys: &[u32], times: &[i64], starts: &[i64], ends: Option<&[i64]>) {
+        let [expired_count, entered_count] = [&self.expired_counts, &self.entered_counts]
+            .map(|counts| counts.last().map_or(0, |&count| count as usize));
+        self.dropped_count = if 2 * expired_count > self.keys.len() { expired_count } else { 0 };
         self.times.drain(..self.dropped_count);
         self.keys.drain(..self.dropped_count);
         self.times.extend_from_slice(times);
         self.keys.extend_from_slice(keys);
-        self.expired_counts = vec![count as u32];
-        let times = self.times.as_slice();
-        self.expired_counts.extend(starts.iter().map(|&start| {
-            while times[count] < start {
-                count += 1;
-            }
-            count as u32
-        }));
+        let first_count = expired_count - self.dropped_count;
+        self.expired_counts =
+            count_times(&self.times, first_count, starts, |time, start| time < start);
+        if let Some(ends) = ends {
+            let first_count = entered_count - self.dropped_count;
+            self.entered_counts =
+                count_times(&self.times, first_count, ends, |time, end| time <= end);
+        }
     }
+}
+
+/// Returns `count`, and then for each of `bounds` the number of `times` that precede it, which is not less.
+fn count_times(
+    times: &[i64],
+    mut count: usize,
+    bounds: &[i64],
+    precedes: impl Fn(i64, i64) -> bool,
+) -> Vec<u32> {
+    /// Comparing this many times at once mostly needs no unpredictable branch.
+    const GROUP_LENGTH: usize = 4;
+    let mut counts = Vec::with_capacity(bounds.len() + 1);
+    counts.push(count as u32);
+    if let [first, .., last] = *bounds
+        && first == last
+    {
+        count += times[count..].partition_point(|&time| precedes(time, first));
+        counts.resize(bounds.len() + 1, count as u32);
+        return counts;
+    }
+    counts.extend(bounds.iter().map(|&bound| {
+        loop {
+            let Some(group) = times[count..].first_chunk::<GROUP_LENGTH>() else {
+                count += times[count..].partition_point(|&time| precedes(time, bound));
+                break count as u32;
+            };
+            let group_count = group.iter().filter(|&&time| precedes(time, bound)).count();
+            count += group_count;
+            if group_count < GROUP_LENGTH {
+                break count as u32;
+            }
+        }
+    }));
+    counts
 }
 
 /// A partition's latest running totals, the latest first. Shifting them is faster than advancing a ring.
@@ -130,16 +169,35 @@ impl FrameSums {
     }
 
     fn advance_queue(&mut self, queue: &RowQueue, keys: &[u32], words: &[i64]) -> Vec<i64> {
-        let (totals, mut sums) = (self.totals.as_mut_slice(), Vec::with_capacity(keys.len()));
-        let mut start = queue.expired_counts[0] as usize;
-        for run in queue.expired_counts[1..].chunk_by(|left, right| left == right) {
-            let expired = std::mem::replace(&mut start, run[0] as usize)..run[0] as usize;
-            for (&key, word) in queue.keys[expired.clone()].iter().zip(&self.queued_words[expired])
-            {
-                add_word(totals, key as usize, word.wrapping_neg());
+        let (totals, queued_words) = (self.totals.as_mut_slice(), self.queued_words.as_slice());
+        let add_entries = |totals: &mut [i64], counts: &[u32], row: usize, sign: i64| {
+            let entries = counts[row] as usize..counts[row + 1] as usize;
+            for (&key, word) in queue.keys[entries.clone()].iter().zip(&queued_words[entries]) {
+                add_word(totals, key as usize, word.wrapping_mul(sign));
             }
-            let rows = keys[sums.len()..][..run.len()].iter().zip(&words[sums.len()..]);
-            sums.extend(rows.map(|(&key, &word)| add_word(totals, key as usize, word)));
+        };
+        let (expired_counts, entered_counts) =
+            (&queue.expired_counts[..], &queue.entered_counts[..]);
+        let is_settled = |counts: &[u32]| counts.get(1) == counts.last();
+        // Only the first row of a batch of one time moves the frames.
+        let moving_count =
+            if is_settled(expired_counts) && is_settled(entered_counts) { 1 } else { keys.len() };
+        let mut sums = Vec::with_capacity(keys.len());
+        for (row, (&key, &word)) in keys[..moving_count].iter().zip(words).enumerate() {
+            add_entries(totals, expired_counts, row, -1);
+            if !entered_counts.is_empty() {
+                add_entries(totals, entered_counts, row, 1);
+            }
+            sums.push(add_word(
+                totals,
+                key as usize,
+                if entered_counts.is_empty() { word } else { 0 },
+            ));
+        }
+        let (keys, words) = (&keys[moving_count..], &words[moving_count..]);
+        match entered_counts.is_empty() {
+            true => extend_indexed(&mut sums, keys, |row, key| add_word(totals, key, words[row])),
+            false => extend_indexed(&mut sums, keys, |_, key| totals[key]),
         }
         sums
     }

@@ -14,8 +14,8 @@ use itertools::Itertools;
 
 use super::carry::{add_carries, list_carried_calls};
 use super::{
-    KeyedRows, OVERLAP_SHARE, compare, create_extremum, create_key_join, is_promising_time,
-    list_columns, select_rows, test_range,
+    KeyedRows, OVERLAP_SHARE, compare, create_extremum, create_key_join, find_time,
+    is_promising_time, list_columns, select_rows, test_range,
 };
 use crate::alternative::{PlanAlternative, PlanAlternatives};
 use crate::planner::Planner;
@@ -67,9 +67,26 @@ pub fn apply_window_in_place(
     input: &Rc<PlanAlternative>,
 ) -> PlanAlternatives {
     let order_key = window.order_by.first().filter(|key| is_promising_time(planner, &key.expr));
-    let Some((order_key, reach)) = order_key.zip(compute_reach(window)) else { return Vec::new() };
+    let reach = order_key.and_then(|_| compute_reach(window));
+    let is_bucket =
+        |key: &&Expr| is_promising_time(planner, key) && find_time(input, key).is_some();
+    let buckets = window.partition_by.iter().filter(is_bucket);
+    let buckets = Vec::from_iter(buckets.cloned().map(SortKey::ascending));
+    if reach.is_none() && buckets.is_empty() {
+        return Vec::new();
+    }
+    let apply_to_rows = |rows: &KeyedRows| match buckets
+        .iter()
+        .find(|bucket| bucket.expr != rows.key)
+    {
+        // A partition within a time bucket needs exactly the other holders' rows of that bucket.
+        Some(bucket) => {
+            apply_window(rows, window, std::slice::from_ref(&rows.key), bucket, &Reach::default())
+        }
+        None => apply_window(rows, window, &window.partition_by, order_key?, reach.as_ref()?),
+    };
     let keyed_rows = KeyedRows::list_for_keys(planner, input, &window.partition_by);
-    keyed_rows.iter().filter_map(|rows| apply_window(rows, window, order_key, &reach)).collect()
+    keyed_rows.iter().filter_map(apply_to_rows).collect()
 }
 
 /// Returns `None` if a call needs neither a halo nor a carry, but all rows.
@@ -112,15 +129,17 @@ fn compute_reach(window: &Window) -> Option<Reach<'_>> {
     Some(reach)
 }
 
+/// The holders compare their ranges of `order_key` for each value of `keys`.
 fn apply_window(
     rows: &KeyedRows,
     window: &Window,
+    keys: &[Expr],
     order_key: &SortKey,
     reach: &Reach<'_>,
 ) -> Option<Rc<PlanAlternative>> {
     let (planner, fields) = (rows.planner, rows.rows.profile.list_fields());
     let tie_breakers = list_tie_breakers(window, &fields)?;
-    let halo = find_halo(rows, window, order_key, reach)?;
+    let halo = find_halo(rows, keys, order_key, reach)?;
     let foreign_rows =
         rows.send_rows(&halo.select_rows(planner, JoinKind::Semi), &rows.key, rows)?;
     let offset_column = foreign_rows.profile.columns.last()?.clone();
@@ -191,11 +210,11 @@ fn replace_null(time: &Expr, key: &SortKey) -> Option<Expr> {
 /// Another holder needs the rows within its range, and the nearest ones on each side of it.
 fn find_halo(
     rows: &KeyedRows,
-    window: &Window,
+    keys: &[Expr],
     order_key: &SortKey,
     reach: &Reach<'_>,
 ) -> Option<Halo> {
-    let (planner, keys) = (rows.planner, &window.partition_by);
+    let planner = rows.planner;
     let time = replace_null(&order_key.expr, order_key)?;
     let bounds = reach.bounds.iter().map(|bound| replace_null(bound, order_key));
     let times = bounds.chain([Some(time.clone())]).collect::<Option<Vec<_>>>()?;
@@ -250,5 +269,5 @@ fn find_halo(
     }
     let wide_ranges = planner.unite_parts(wide_ranges, ranges.profile.clone(), ranges.lineage);
     let wide_ranges = planner.create_shared_value(&wide_ranges);
-    Some(Halo { keys: keys.clone(), time, edge_calls, ranges, shared_rows, wide_ranges })
+    Some(Halo { keys: keys.to_vec(), time, edge_calls, ranges, shared_rows, wide_ranges })
 }
