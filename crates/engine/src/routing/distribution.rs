@@ -18,6 +18,7 @@ use super::forwarding::decode_rows;
 use super::home_change::{ChangeKind, ChangeOutput, HomeChange, RowBlocks, hash_definition};
 use super::home_selection::create_mixed_replication_error;
 use super::protocol::Operation;
+use super::replacements::Replacement;
 use crate::query::RowPlacement;
 use crate::writes::distributed_commit::EarlyNumbering;
 use crate::{Session, StatementResult};
@@ -28,6 +29,7 @@ const MAX_INLINE_BLOCK_BYTES: usize = 64 << 10;
 /// The rows of a statement, by their home.
 pub struct PlacedRows {
     directory: RowDirectory,
+    replacements: Vec<Replacement>,
     /// The rows that this session has computed itself.
     _output: Option<RetainedOutput>,
 }
@@ -44,7 +46,11 @@ impl Session {
         let records_reads = !self.statement.is_whole_transaction;
         let (answer, _) = self.run_in_mesh(plan, records_reads, RowPlacement::Ranks).await?;
         self.check_nodes_are_known()?;
-        Ok(PlacedRows { directory: decode_row_directory(&answer), _output: None })
+        Ok(PlacedRows {
+            directory: decode_row_directory(&answer),
+            replacements: Vec::new(),
+            _output: None,
+        })
     }
 
     /// The last column of `rows` names their homes.
@@ -59,7 +65,7 @@ impl Session {
         let output = self.node.executor.retain_rows(split_rows.await?);
         let locations = output.list_locations().into_iter();
         let directory = locations.map(|(home, location)| (home, vec![location])).collect();
-        Ok(PlacedRows { directory, _output: Some(output) })
+        Ok(PlacedRows { directory, replacements: Vec::new(), _output: Some(output) })
     }
 
     /// Runs one `UPDATE` or `DELETE`, or the `DELETE` of each table of a `TRUNCATE`.
@@ -75,12 +81,17 @@ impl Session {
         if self.transaction.retry_locks.is_some() {
             self.claim_priority(tables.iter().map(|table| table.id).collect()).await?;
         }
-        if !matches!(kind, ChangeKind::Update) {
+        let mut replacements = Vec::new();
+        if !matches!(kind, ChangeKind::Update) && !self.statement.is_whole_transaction {
+            replacements = self.read_replacements(&modifications).await?;
             self.begin_refills(&modifications).await;
         }
         let returning = modifications[0].returning.take();
         let plans = modifications.into_iter().map(|each| self.append_home_column(each)).collect();
-        let rows = self.place_source(combine_plans(plans)).await?;
+        let mut rows = self.place_source(combine_plans(plans)).await?;
+        // The home of an empty fragment has no rows, and must still learn of its replacement.
+        replacements.iter().for_each(|each| _ = rows.directory.entry(each.home).or_default());
+        rows.replacements = replacements;
         self.distribute_rows(&tables, kind, rows, returning).await
     }
 
@@ -117,7 +128,9 @@ impl Session {
             && !matches!(kind, ChangeKind::Copy);
         let mut numbering = is_staged.then(|| self.begin_early_numbering(tables)).flatten();
         let tables = tables.iter().map(|table| (table.id, hash_definition(table))).collect();
-        let change = HomeChange { kind, tables, returning, rows: Vec::new(), is_staged };
+        let replacements = rows.replacements.clone();
+        let change =
+            HomeChange { kind, tables, returning, rows: Vec::new(), replacements, is_staged };
         let outputs = tokio::select! {
             biased;
             never = EarlyNumbering::hold_briefly(&mut numbering) => match never {},

@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::channel::Outage;
 use super::forwarding::decode_rows;
 use super::protocol::Request;
+use super::replacements::Replacement;
 use crate::session::settings::UNAVAILABLE_TIMEOUT;
 use crate::writes::dml::{iter_row_ids, project_returning};
 use crate::{Node, Session};
@@ -51,6 +52,8 @@ pub struct HomeChange {
     pub tables: Vec<(TableId, u64)>,
     pub returning: Option<Returning>,
     pub rows: Vec<RowBlocks>,
+    /// The fragments, on any home, of which the statement deletes all rows.
+    pub replacements: Vec<Replacement>,
     /// Whether the transaction's next step is its `Prepare`.
     pub is_staged: bool,
 }
@@ -101,7 +104,7 @@ async fn fetch_block(
 
 impl Session {
     pub(crate) async fn apply_change(&mut self, change: HomeChange) -> Result<ChangeOutput> {
-        let HomeChange { kind, tables, returning, rows, is_staged } = change;
+        let HomeChange { kind, tables, returning, rows, replacements, is_staged } = change;
         let catalog = self.get_catalog();
         let find_table = |&(id, hash): &(TableId, u64)| {
             let table = catalog.get_table_by_id(id).filter(|table| hash_definition(table) == hash);
@@ -112,6 +115,12 @@ impl Session {
         let (blocks, _reservation) = self.fetch_blocks(rows).await?;
         if matches!(kind, ChangeKind::Update | ChangeKind::Delete | ChangeKind::Truncate) {
             self.suspend_expiry(&tables).await;
+        }
+        for replacement in replacements {
+            let table = tables.iter().find(|table| table.id == replacement.table);
+            if let Some(table) = table.filter(|_| replacement.home == self.node.get_id()) {
+                self.delete_rows(table, Some(replacement.get_count(&self.node)), |_| {}).await?;
+            }
         }
         let mut output = ChangeOutput::default();
         // All deletions come first, because a new row may have the key of any old one.

@@ -12,6 +12,7 @@ mod home_selection;
 mod multicast;
 mod protocol;
 mod remote_session;
+mod replacements;
 mod service;
 
 pub use self::forwarding::{RemoteSessions, check_reply_size, encode_rows};

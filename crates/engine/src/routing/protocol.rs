@@ -43,6 +43,8 @@ pub enum Request {
         home: NodeId,
         index: u32,
     },
+    /// The reply is a `Result` of a [`Replacement`](super::replacements::Replacement).
+    ReadReplacementCount(TableId),
     /// `home` has read all those rows. There is no reply.
     ReleaseRows {
         id: u64,

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::multicast::{Multicast, MulticastContent, MulticastReply};
 use super::protocol::{Request, SESSION_TIMEOUT, SessionMessage, Step, StepReply};
+use super::replacements::Replacement;
 use crate::{Node, Session};
 
 const REMEMBERED_GROUP_COUNT: usize = 256;
@@ -120,6 +121,14 @@ pub async fn serve_routed_writes(node: Node) {
             }
             Ok(Request::Multicast(multicast)) => {
                 table.handle_multicast(multicast, request.reply_address);
+                continue;
+            }
+            Ok(Request::ReadReplacementCount(table)) => {
+                let (home, caller) = (node.clone(), request.reply_address.map(Caller::Remote));
+                node.spawn_task(async move {
+                    let reply = Replacement::read_own(&home, table).await;
+                    send_reply(&home.mesh, caller, encode_message(&reply));
+                });
                 continue;
             }
             Ok(Request::ReadRows { id, home, index }) => {

@@ -172,13 +172,7 @@ impl Session {
         &mut self,
         mut deletes: Vec<Modification>,
     ) -> Result<StatementResult> {
-        // The only home of a table orders its replacements, also those of its own clients.
-        if let [Modification { homes: ModifiedHomes::One(home), .. }] = deletes[..]
-            && home != self.node.get_id()
-            && !self.statement.is_whole_transaction
-        {
-            Box::pin(self.execute_modification(deletes.remove(0), false)).await?;
-        } else if !deletes.iter().all(|delete| self.is_local_plan(&delete.plan)) {
+        if !deletes.iter().all(|delete| self.is_local_plan(&delete.plan)) {
             let is_stored =
                 |delete: &mut Modification| delete.table.id < FIRST_PROVISIONAL_TABLE_ID;
             let stored_deletes = deletes.extract_if(.., is_stored).collect();

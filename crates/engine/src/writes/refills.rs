@@ -1,10 +1,11 @@
 //! A transaction that deletes all rows of a table with several homes, and then inserts others, *refills* it.
 //!
-//! Two concurrent refills of an empty table delete no common row, so the catalog orders them.
+//! Two concurrent refills of an empty table delete no common row, so the catalog orders them. A table with
+//! one home has the [replacement count](super::table_locks) of that home instead, which its own clients use.
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogChange;
-use cutwise_sql::Modification;
+use cutwise_sql::{Modification, ModifiedHomes};
 use cutwise_types::TableId;
 
 use super::write_set::WriteSet;
@@ -51,10 +52,11 @@ impl Session {
         let is_complete = |deletion: &&Modification| {
             let homes = catalog.list_homes(&deletion.table);
             deletion.table.id < FIRST_PROVISIONAL_TABLE_ID
+                && deletion.homes == ModifiedHomes::Several
                 && find_unfiltered_scan(deletion).is_some_and(|scan| homes.is_subset(&scan.homes))
         };
         let tables = Vec::from_iter(deletions.iter().filter(is_complete).map(|each| each.table.id));
-        if self.statement.is_whole_transaction || tables.is_empty() {
+        if tables.is_empty() {
             return;
         }
         // An earlier version is safe, but conflicts with a refill that was acknowledged just before.

@@ -580,3 +580,21 @@ async fn two_homes_that_replicate_each_other_use_both_directions_of_their_link()
         "{times:?}, and {single_time:?} alone"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn truncation_of_several_tables_conflicts_with_a_refill_on_the_only_home_of_one() {
+    let insertion = "INSERT INTO regions (cutwise_node, name) VALUES ('s001', 'a') => INSERT 0 1";
+    for (node, winner, loser) in
+        [(0, "0a", "1b"), (0, "1b", "0a"), (1, "1a", "1b"), (1, "1b", "1a")]
+    {
+        check_on_new_cluster(&format!(
+            "1b: BEGIN; TRUNCATE regions; {insertion}
+             {node}a: BEGIN; TRUNCATE counters, regions; {insertion}
+             {winner}: COMMIT => COMMIT
+             {loser}: COMMIT => 40001 replaced the rows
+             {node}a: TRUNCATE counters, regions; {insertion}
+             2: TABLE regions => [a]"
+        ))
+        .await;
+    }
+}
