@@ -30,7 +30,7 @@ use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] [real_links] [flaps] [SETTING=VALUE ...] | topology SEED NODE_COUNT | replicated SEED NODE_COUNT | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | distributed SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst] ... | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] [real_links] [flaps] [SETTING=VALUE ...] | topology SEED NODE_COUNT | replicated SEED NODE_COUNT | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | distributed SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst | open] ... | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);

@@ -34,9 +34,12 @@ struct Load {
     cluster: TestCluster,
     node_count: usize,
     random: ChaCha8Rng,
+    /// Whether the queries cost what they would if their filters accepted the written rows.
+    has_open_windows: bool,
 }
 
-/// Each of `steps` is a number of queries a second, `joins`, `screens` or `analyst`.
+/// Each of `steps` is a number of queries a second, `joins`, `screens` or `analyst`. After the step
+/// `open`, every query fences the writes.
 pub async fn measure_query_load(
     seed: u64,
     node_count: usize,
@@ -55,7 +58,8 @@ pub async fn measure_query_load(
     };
     try_join_all((0..node_count).map(fill_node)).await?;
     cluster.run_sql(NodeId(0), "ANALYZE").await?;
-    let mut load = Load { cluster, node_count, random: ChaCha8Rng::seed_from_u64(seed) };
+    let random = ChaCha8Rng::seed_from_u64(seed);
+    let mut load = Load { cluster, node_count, random, has_open_windows: false };
     println!("| Queries a second | Answered | Refused | p50 | p99 | Writes p50 | p99 |");
     println!("| ---: | ---: | ---: | ---: | ---: | ---: | ---: |");
     for &step in steps {
@@ -67,6 +71,7 @@ pub async fn measure_query_load(
                 let ratio = load.measure_screens(SCREEN_COUNT).await? / lone_bytes;
                 println!("{SCREEN_COUNT} screens take {ratio:.1} times the link bytes of one");
             }
+            "open" => load.has_open_windows = true,
             "analyst" => load.measure_analyst().await?,
             rate => load.measure_rate(rate.parse()?, 1).await?,
         }
@@ -91,8 +96,10 @@ impl Load {
         sleep_until(time).await;
         let join = if number.is_multiple_of(2) { "JOIN meters USING (meter_id)" } else { "" };
         let last_minute = 1 + number % MINUTE_COUNT;
+        let setting =
+            if self.has_open_windows { "SET cutwise.skip_unread_writes = off;" } else { "" };
         let text = format!(
-            "SELECT count(*) FROM readings {join} WHERE minute BETWEEN -{number} AND {last_minute}"
+            "{setting} SELECT count(*) FROM readings {join} WHERE minute BETWEEN -{number} AND {last_minute}"
         );
         match self.cluster.run_sql(node, &text).await {
             Err(error) if error.state == SqlState::OVERLOADED => Ok(None),
