@@ -103,6 +103,7 @@ def parse_arguments() -> argparse.Namespace:
         type=float,
         help="with --cluster, the Unix time at which full_grid.py inject starts its faults",
     )
+    add("--query-rate", type=float, help="replaces the ad-hoc queries a minute")
     add(
         "--windows",
         choices=["open", "closed"],

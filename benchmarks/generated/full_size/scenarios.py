@@ -49,7 +49,8 @@ from full_size.summary import format_progress, format_summary, list_misses
 from full_size.writes import TABLE_WEIGHTS
 
 WRITES_PER_SECOND_PER_PROCESS = 100
-QUERY_PROCESS_COUNT, SCREEN_PROCESS_COUNT = 2, 4
+QUERIES_PER_MINUTE_PER_PROCESS = 1000
+SCREEN_PROCESS_COUNT = 4
 DEFAULT_DURATION_SECONDS = 120
 STORM_FAULT_RATE_FACTOR = 25
 RECOVERY_TIMEOUT_SECONDS = 120
@@ -173,12 +174,11 @@ class ScenarioRunner:
             return []
         seed = 100 * self.arguments.seed + SCENARIO_NAMES.index(name)
         selected = self.select_queries(all_queries)
-        queries = schedule_queries(
-            selected, scenario.queries_per_minute, duration, seed, Random()
-        )
+        rate = self.arguments.query_rate or scenario.queries_per_minute
+        queries = schedule_queries(selected, rate, duration, seed, Random())
+        count = max(2, math.ceil(rate / QUERIES_PER_MINUTE_PER_PROCESS))
         schedules: list[Schedule] = [
-            queries[index::QUERY_PROCESS_COUNT].copy
-            for index in range(QUERY_PROCESS_COUNT)
+            queries[index::count].copy for index in range(count)
         ]
         if selections := schedule_queries(
             selected,
