@@ -102,15 +102,6 @@ impl PinSchedule {
     }
 }
 
-/// Returns how long `rank` can wait before its pin, so that its report arrives with the farthest one.
-pub(crate) fn compute_pin_delay(rank: &crate::Rank) -> Duration {
-    let (tree, topology) = (&rank.control_tree, &rank.catalog.topology);
-    let get_latency = |child| Some(topology.find_link(child, tree.get_parent(child)?)?.latency);
-    let get_distance = |home| iterate_path(tree, home).filter_map(get_latency).sum::<Duration>();
-    let max_distance = rank.homes.iter().map(get_distance).max().unwrap_or_default();
-    2 * max_distance.saturating_sub(get_distance(rank.id()))
-}
-
 /// Yields `rank` and its ancestors.
 fn iterate_path(tree: &Tree, rank: NodeId) -> impl Iterator<Item = NodeId> {
     successors(Some(rank), |&rank| tree.get_parent(rank))

@@ -548,7 +548,6 @@ impl RankTask {
                 let announce_start = || rank.emit_event(RootEvent::EarlyPinned(Stopwatch::start()));
                 round.wait_for_early_pins(schedule, &rank.control_tree, announce_start).await?;
             }
-            tokio::time::sleep(crate::pin_schedule::compute_pin_delay(rank)).await;
             lease = Some(schedule.get_lease(is_early));
         }
         if !header.homes.contains(self.rank) {
