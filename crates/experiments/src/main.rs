@@ -9,6 +9,7 @@ mod availability;
 mod cuts;
 mod dataset;
 mod distributed_writes;
+mod gathers;
 mod grid_changes;
 mod holder_index;
 mod outages;
@@ -26,11 +27,15 @@ mod write_latency;
 
 use anyhow::{Result, bail};
 use cutwise_topology::Topology;
+use cutwise_types::{BlockCacheScope, CachingAllocator};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] [real_links] [flaps] [SETTING=VALUE ...] | topology SEED NODE_COUNT | replicated SEED NODE_COUNT | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | distributed SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst | open] ... | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | trips BUNDLE SHAPES [SETTING=VALUE ...] | screens BUNDLE [SETTINGS ...] | peak BUNDLE SECONDS [QUERIES_PER_SECOND ...] [real_links] [flaps] [SETTING=VALUE ...] | topology SEED NODE_COUNT | replicated SEED NODE_COUNT | gathers SEED NODE_COUNT [COORDINATOR,... ...] | cuts SEED | shuffles SEED NODE_COUNT TOPOLOGY_KIND ROWS_PER_NODE [real_links] [QUERY ...] [SETTING=VALUE ...] | index SEED NODE_COUNT KEYS_PER_NODE | writes SEED NODE_COUNT | distributed SEED NODE_COUNT | load SEED NODE_COUNT BANDWIDTH_BPS [QUERIES_PER_SECOND | joins | screens | analyst | open] ... | availability SEED NODE_COUNT SECONDS";
+
+#[global_allocator]
+static ALLOCATOR: CachingAllocator = CachingAllocator;
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -43,6 +48,7 @@ impl FormatTime for SimulatedTime {
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() -> Result<()> {
+    let _block_cache = BlockCacheScope::open();
     tracing_subscriber::fmt()
         .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
         .with_timer(SimulatedTime(Instant::now()))
@@ -93,6 +99,9 @@ async fn main() -> Result<()> {
         }
         ["replicated", seed, node_count] => {
             grid_changes::measure_replicated_tables(seed.parse()?, node_count.parse()?).await
+        }
+        ["gathers", seed, node_count, ref groups @ ..] => {
+            gathers::measure_gathers(seed.parse()?, node_count.parse()?, groups).await
         }
         ["cuts", seed] => cuts::measure_cuts(seed.parse()?).await.map(drop),
         ["availability", seed, node_count, seconds] => {
