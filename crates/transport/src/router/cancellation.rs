@@ -15,6 +15,8 @@ use crate::frame::{Envelope, Frame};
 
 /// How long the frames of a cancelled flow are recognized.
 const CANCELLATION_RETENTION: Duration = Duration::from_secs(60);
+/// A shorter direct frame is no part of a long stream of rows.
+const MIN_BULK_FRAME_BYTES: usize = 512;
 
 pub(super) struct CancelledFlow {
     expiry_time: Instant,
@@ -43,9 +45,11 @@ impl Router {
         next_hops.iter().for_each(|neighbour| self.send_cancellation(neighbour, flow, now));
     }
 
-    /// The source of a direct frame takes part in the job, and so learns of its end anyway.
+    /// The source of a direct frame takes part in the job. But its rank ends once it has queued its last
+    /// rows, and then gets no abort.
     pub(super) fn reject_cancelled_frame(&mut self, sender: NodeId, frame: &Frame, now: Instant) {
-        if let (Some(flow), Some(_)) = (frame.class.get_scheduled_flow(), frame.route) {
+        let may_have_backlog = frame.route.is_some() || frame.payload.len() >= MIN_BULK_FRAME_BYTES;
+        if let Some(flow) = frame.class.get_scheduled_flow().filter(|_| may_have_backlog) {
             self.send_cancellation(sender, flow, now);
         }
     }

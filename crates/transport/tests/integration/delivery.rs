@@ -100,6 +100,19 @@ async fn a_cancellation_at_either_end_empties_the_queue_of_a_relay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cancellation_at_the_receiver_empties_the_queue_of_its_neighbour() {
+    let mesh = TestMesh::start(TopologyKind::Line, 2).await;
+    for _ in 0..200 {
+        mesh[0].send(NodeId(1), SERVICE, create_class(1), create_payload(1200)).unwrap();
+    }
+    let initial_bytes = mesh.count_sent_bytes(0, 1);
+    mesh[1].cancel_flow(1);
+    sleep(2 * SECOND).await;
+    let sent_bytes = mesh.count_sent_bytes(0, 1) - initial_bytes;
+    assert!(sent_bytes < 15_000, "{sent_bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_topology_change_opens_and_closes_links() {
     let mesh = TestMesh::start(TopologyKind::Line, 3).await;
     let topology = Arc::new(Topology::from_pairs(3, &[(0, 2), (1, 2)]).unwrap());
