@@ -11,6 +11,7 @@ mod ears;
 mod file;
 mod generate;
 mod graph;
+mod joint;
 mod mesh;
 mod neighbours;
 mod packing;

@@ -194,6 +194,20 @@ impl ShuffleDemand<'_> {
         Some(trees)
     }
 
+    /// Returns each node's bytes for one partition, in any unit. If one of two receivers is the only sender,
+    /// the other is assumed to send as many bytes back in a shuffle of its own. Both shuffles then compute the
+    /// same trees, which share no busy link.
+    fn list_sender_weights(&self, graph: &Graph) -> Vec<i32> {
+        let (mut weights, receivers) =
+            (vec![0; graph.get_index_count()], &self.partitions.receivers);
+        if self.senders.len() == 1 && receivers.len() == 2 && self.senders.is_subset(receivers) {
+            self.partitions.list_receivers().iter().for_each(|node| weights[node.index()] += 1);
+        } else {
+            self.senders.iter().for_each(|node| weights[node.index()] = 1);
+        }
+        weights
+    }
+
     /// Grows each tree on lengths that rise with the 16th power of the other trees' load.
     fn balance_trees(&self, graph: Graph) -> Option<ShuffleTrees> {
         let (edges, receivers) = (graph.get_edges(), self.partitions.list_receivers());
@@ -208,7 +222,8 @@ impl ShuffleDemand<'_> {
         }));
         let delays = scale_delays(&delays, edges);
         let (mut search, mut lengths) = (BucketSearch::new(&graph), vec![0; edges.len()]);
-        let mut pair_counts = vec![0i32; edges.len()];
+        let (mut pair_counts, weights) =
+            (vec![0i32; edges.len()], self.list_sender_weights(&graph));
         let compute_max_load = |pair_counts: &[i32]| {
             let loads = pair_counts.iter().zip(&byte_seconds);
             // The bits of nonnegative numbers have their order, and an integer maximum is vectorized.
@@ -234,16 +249,17 @@ impl ShuffleDemand<'_> {
                     *length = round_to_integer(delay * (1.0 + CONGESTION_WEIGHT * congestion));
                 }
                 let edge_indexes = search.grow_tree(receivers[partition], &lengths);
-                let tree = self.load_tree(&graph, receivers[partition], edge_indexes)?;
+                let tree = load_tree(&graph, receivers[partition], edge_indexes, &weights)?;
                 tree.iter().for_each(|&(index, count)| pair_counts[index as usize] += count);
                 loaded_trees[partition] = tree;
             }
         }
+        let sent_weight: i32 = self.senders.iter().map(|node| weights[node.index()]).sum();
         let mut result = ShuffleTrees {
             trees: Vec::new(),
             members: self.partitions.receivers.clone(),
             seconds_per_byte: f64::from(compute_max_load(&pair_counts))
-                / (receivers.len() * self.senders.len()).max(1) as f64,
+                / (receivers.len() * sent_weight as usize).max(1) as f64,
             latency_seconds: 0.0,
             hop_count: 0,
             digest: 0,
@@ -253,7 +269,10 @@ impl ShuffleDemand<'_> {
         edges
             .iter()
             .for_each(|edge| (edge.target, edge.latency_seconds.to_bits()).hash(&mut hasher));
-        for (root, loaded_tree) in receivers.into_iter().zip(loaded_trees) {
+        for (root, mut loaded_tree) in receivers.into_iter().zip(loaded_trees) {
+            if self.senders.len() == 1 && self.senders.contains(root) {
+                loaded_tree.clear();
+            }
             let mut parents = vec![None; graph.get_index_count()];
             let mut distances = vec![(0.0, 0); graph.get_index_count()];
             for edge in loaded_tree.iter().rev().map(|&(index, _)| &edges[index as usize]) {
@@ -271,27 +290,23 @@ impl ShuffleDemand<'_> {
         result.digest = hasher.digest();
         Some(result)
     }
+}
 
-    /// Returns the `edge_indexes` that have senders behind them, with their number, children first.
-    fn load_tree(
-        &self,
-        graph: &Graph,
-        root: NodeId,
-        edge_indexes: &[u32],
-    ) -> Option<Vec<(u32, i32)>> {
-        let mut sender_counts = vec![0; graph.get_index_count()];
-        let mut tree = Vec::with_capacity(edge_indexes.len());
-        for &index in edge_indexes.iter().rev() {
-            let edge = &graph.get_edges()[index as usize];
-            let count =
-                sender_counts[edge.target.index()] + i32::from(self.senders.contains(edge.target));
-            sender_counts[edge.source.index()] += count;
-            tree.extend((count > 0).then_some((index, count)));
-        }
-        let sender_count =
-            sender_counts[root.index()] as usize + usize::from(self.senders.contains(root));
-        (sender_count == self.senders.len()).then_some(tree)
+/// Returns the `edge_indexes` that have senders behind them, with the sum of their `weights`, children first.
+fn load_tree(
+    graph: &Graph,
+    root: NodeId,
+    edge_indexes: &[u32],
+    weights: &[i32],
+) -> Option<Vec<(u32, i32)>> {
+    let (mut sums, mut tree) = (weights.to_vec(), Vec::with_capacity(edge_indexes.len()));
+    for &index in edge_indexes.iter().rev() {
+        let edge = &graph.get_edges()[index as usize];
+        let sum = sums[edge.target.index()];
+        sums[edge.source.index()] += sum;
+        tree.extend((sum > 0).then_some((index, sum)));
     }
+    (sums[root.index()] == weights.iter().sum::<i32>()).then_some(tree)
 }
 
 /// Converts the `delays` of `edges` to lengths that a [`BucketSearch`] accepts under any congestion.

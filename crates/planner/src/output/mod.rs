@@ -2,6 +2,7 @@
 
 pub mod column_names;
 pub mod explain;
+mod joint_routes;
 pub mod limits;
 pub mod routing;
 pub mod simplify;

@@ -1,4 +1,9 @@
-use cutwise_topology::{Demand, Direction, Graph, Outages, TopologyKind, Tree};
+use std::collections::BTreeMap;
+use std::iter::successors;
+
+use cutwise_topology::{
+    Demand, Direction, Graph, Outages, Partitions, ShuffleDemand, Topology, TopologyKind, Tree,
+};
 use cutwise_types::{NodeId, NodeSet};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -123,4 +128,46 @@ fn a_large_sender_gets_both_halves_of_a_ring() {
     };
     let (_, cost) = graph.pack_trees(&demand, 1).unwrap();
     assert!((1.1e6..1.15e6).contains(&cost.busiest_link_bytes.round()), "{cost:?}");
+}
+
+#[test]
+fn joint_routes_unload_the_links_that_separate_packings_share() {
+    let mut gains = Vec::new();
+    for seed in 0..8 {
+        let graph = generate_graph(TopologyKind::Mesh, 64, seed);
+        let terminals = Vec::from_iter((1..8).map(|index| create_set([8 * index])));
+        let create_demand =
+            |(index, terminals): (u16, _)| create_merge(NodeId(8 * index), terminals, 3e5);
+        let demands = Vec::from_iter((0..).zip(&terminals).map(create_demand));
+        let Some(joint) = graph.route_jointly(&demands, seed) else { continue };
+        let separate =
+            Vec::from_iter(demands.iter().map(|demand| graph.pack_trees(demand, seed).unwrap()));
+        let [joint_seconds, separate_seconds] = [&joint, &separate].map(|routes| {
+            graph.predict_joint_seconds(&demands, routes.iter().map(|route| &route.0)).unwrap()
+        });
+        gains.push(separate_seconds / joint_seconds);
+    }
+    assert!(gains.len() >= 4 && gains.iter().any(|&gain| gain > 1.4), "{gains:?}");
+}
+
+#[test]
+fn the_two_shuffles_between_two_homes_share_no_busy_link() {
+    let topology = Topology::generate(TopologyKind::Grid, 64, 1).unwrap();
+    let homes = [(NodeId(18), 3e6), (NodeId(28), 5e6)];
+    let (changes, partitions) = (&Default::default(), &Partitions::choose_by_weight(&homes));
+    let mut link_bytes = BTreeMap::new();
+    for (home, byte_count) in homes {
+        let demand = ShuffleDemand { changes, senders: &NodeSet::single(home), partitions };
+        let trees = &demand.compute_trees(&topology).unwrap().trees;
+        for tree in trees {
+            let path = Vec::from_iter(successors(Some(home), |&node| tree.get_parent(node)));
+            for link in path.windows(2) {
+                *link_bytes.entry((link[0], link[1])).or_insert(0.0) +=
+                    byte_count / trees.len() as f64;
+            }
+        }
+    }
+    let cut_bytes = 3e6 * 5e6 / 8e6 / 4.0;
+    let ratio = link_bytes.into_values().fold(0.0, f64::max) / cut_bytes;
+    assert!((1.0..1.2).contains(&ratio), "{ratio}");
 }
