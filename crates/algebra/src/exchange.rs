@@ -108,6 +108,9 @@ pub struct Shuffle {
     pub changes: GraphChanges,
     /// The rows of a partition travel in this many parts, one in each step.
     pub wave_count: u16,
+    /// Whether each sender takes another wave for a key. Then frequent keys do not make the steps unequal,
+    /// but rows that could merge do not meet, and the keys of a message are sparser.
+    pub spreads_keys: bool,
     /// The expected duration of a step.
     pub step_milliseconds: u16,
 }

@@ -35,6 +35,9 @@ const STREAMED_SHARE: f64 = 0.75;
 /// A smaller overlap does not repay the headers of the batches.
 const MIN_STREAMED_ROUNDS: f64 = 3.0;
 
+/// A gather is long if one link would take this many rounds for it. Distances then matter little.
+const LONG_GATHER_ROUNDS: f64 = 800.0;
+
 /// If a filter on a local key leaves at most this share of the nodes, they are assumed to be neighbours.
 const MAX_REGION_SHARE: f64 = 0.25;
 /// The links that typically connect such a region.
@@ -179,6 +182,7 @@ impl Planner<'_> {
             get_bytes(largest_share.max(source_share)).max(collective.terminal_bytes);
         let mut transfer =
             self.network.estimate_collective(collective, largest_bytes, size.known_share);
+        self.network.charge_distant_cuts(&mut transfer, largest_bytes);
         charge_region_cut(self, input, &mut transfer);
         let kind = ExchangeKind::Reduce { route: 0, combine: input.combine.clone(), is_streamed };
         let profile = profile_combined_rows(input, 1.0);
@@ -193,16 +197,25 @@ impl Planner<'_> {
         std::iter::once(self.context.coordinator).chain(centre).dedup().collect()
     }
 
-    /// Lists the sinks for `input`, and the node that has most of its rows, if there is one.
+    /// Lists the sinks for `input`, and the node that has most of its rows, if there is one. A long transfer
+    /// has a hub instead of the centre, whose links the queries of all coordinators would share.
     pub fn list_meeting_nodes(&self, input: &PlanAlternative) -> Vec<NodeId> {
         let majority = (input.profile.node_shares.first()).filter(|(_, share)| {
             *share > 0.5 && input.nodes.len() > 1 && self.options.placement_search
         });
-        self.list_sinks(&input.nodes)
-            .into_iter()
-            .chain(majority.map(|(node, _)| *node))
-            .unique()
-            .collect()
+        let (mut sinks, coordinator) = (self.list_sinks(&input.nodes), self.context.coordinator);
+        if let [_, centre] = &mut sinks[..]
+            && self.is_long_gather(input)
+        {
+            *centre = self.network.choose_hub(coordinator, *centre, &input.nodes);
+        }
+        sinks.into_iter().chain(majority.map(|(node, _)| *node)).unique().collect()
+    }
+
+    pub fn is_long_gather(&self, input: &PlanAlternative) -> bool {
+        input.nodes.len() > 1
+            && input.profile.estimate_bytes(input.count_combined_rows())
+                > LONG_GATHER_ROUNDS * self.network.get_round_bytes()
     }
 
     /// Lists the ways to copy all rows to each of `receivers`.
@@ -396,13 +409,8 @@ fn find_streamable_reduce(rows: &PlanAlternative) -> Option<&Transfer> {
 pub fn charge_region_cut(planner: &Planner, input: &PlanAlternative, transfer: &mut Transfer) {
     let Profile { is_at_source, source_node_count, .. } = input.profile;
     let seconds = transfer.total_bytes / (REGION_LINK_COUNT * planner.network.link_rate);
-    if is_at_source
-        && source_node_count <= MAX_REGION_SHARE * input.nodes.len() as f64
-        && seconds > transfer.busy_seconds
-    {
-        // The region is a guess, so it must not cause a refusal.
-        transfer.known_share *= transfer.busy_seconds / seconds;
-        transfer.busy_seconds = seconds;
+    if is_at_source && source_node_count <= MAX_REGION_SHARE * input.nodes.len() as f64 {
+        transfer.raise_guessed_time(seconds);
     }
 }
 

@@ -1,6 +1,8 @@
 //! The objective of the search, and the models that price CPU time and transfers from given sizes.
 
+mod bisection;
 pub mod cpu;
+mod gather;
 pub mod network;
 pub mod setup;
 pub mod shuffle;

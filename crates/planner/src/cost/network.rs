@@ -7,6 +7,9 @@ use std::rc::Rc;
 use cutwise_topology::{Demand, Direction, Graph, MAX_FRAME_PAYLOAD_BYTES, Partitions};
 use cutwise_types::{NodeId, NodeSet};
 
+use crate::cost::bisection::Bisection;
+use crate::cost::gather::GatherCuts;
+
 const FRAME_BYTES: f64 = MAX_FRAME_PAYLOAD_BYTES as f64;
 
 pub struct Network<'a> {
@@ -16,8 +19,10 @@ pub struct Network<'a> {
     pub link_rate: f64,
     spans: RefCell<Vec<(NodeId, Rc<NodeSet>, Span)>>,
     centres: RefCell<Vec<(Rc<NodeSet>, Option<NodeId>)>>,
+    pub(super) hubs: RefCell<Vec<(Rc<NodeSet>, NodeId)>>,
+    pub(super) gather_cuts: RefCell<Vec<(NodeId, Rc<NodeSet>, GatherCuts)>>,
     pub(super) partitions: RefCell<Vec<(Rc<NodeSet>, Rc<Partitions>)>>,
-    pub(super) all_to_all_seconds: OnceCell<f64>,
+    pub(super) bisection: OnceCell<Bisection>,
 }
 
 /// The paths between a root and a set of terminals.
@@ -46,6 +51,16 @@ pub struct Transfer {
     pub time_share: f64,
     /// Further bytes that the statistics could not have shown, and that cause no new plan.
     pub slack_bytes: f64,
+}
+
+impl Transfer {
+    /// Raises the busy time to `seconds`, which rest on a guess and so must not cause a refusal.
+    pub fn raise_guessed_time(&mut self, seconds: f64) {
+        if seconds > self.busy_seconds {
+            self.known_share *= self.busy_seconds / seconds;
+            self.busy_seconds = seconds;
+        }
+    }
 }
 
 /// A pass over a route.
@@ -84,8 +99,10 @@ impl<'a> Network<'a> {
             link_rate: if edges.is_empty() { f64::MAX } else { edges.len() as f64 / byte_seconds },
             spans: RefCell::default(),
             centres: RefCell::default(),
+            hubs: RefCell::default(),
+            gather_cuts: RefCell::default(),
             partitions: RefCell::default(),
-            all_to_all_seconds: OnceCell::new(),
+            bisection: OnceCell::new(),
         }
     }
 

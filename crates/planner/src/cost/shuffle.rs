@@ -6,6 +6,7 @@ use cutwise_topology::{MAX_FRAME_PAYLOAD_BYTES, Partitions};
 use cutwise_types::{NodeId, NodeSet};
 use itertools::Itertools;
 
+use crate::cost::bisection::Bisection;
 use crate::cost::network::{Network, Transfer};
 
 /// Up to this many senders or receivers are priced by their own cuts.
@@ -21,6 +22,9 @@ const STEP_OVERHEAD_BYTES: f64 = 120.0;
 /// Senders deal the rows of very frequent keys to all waves, which bounds the stalls.
 const MAX_STALL_RATIO: f64 = 2.0;
 const MAX_WAVE_COUNT: f64 = 512.0;
+const TYPICAL_WAVE_COUNT: f64 = 32.0;
+/// The least share of the busy time that spreading the keys must save.
+const MIN_SPREADING_GAIN: f64 = 0.2;
 
 #[derive(Clone, Copy)]
 pub struct ShuffleSize {
@@ -33,6 +37,33 @@ pub struct ShuffleSize {
     pub sender_share: f64,
     /// The share of the bytes in the largest key range.
     pub greatest_share: f64,
+    /// See [`Shuffle::spreads_keys`](cutwise_algebra::Shuffle::spreads_keys).
+    pub spreads_keys: bool,
+}
+
+impl ShuffleSize {
+    /// Returns the size of `row_count` rows with `key_count` keys if those are spread over the waves, unless
+    /// the further bytes take longer than the stalls of `sender_count` senders.
+    pub fn spread_keys(self, row_count: f64, key_count: f64, sender_count: usize) -> Option<Self> {
+        let entry_count = row_count.min(key_count * TYPICAL_WAVE_COUNT);
+        let growth = entry_count * TYPICAL_WAVE_COUNT.log2() / 8.0 / self.sent_bytes;
+        let stall_ratio = self.estimate_stall_ratio(TYPICAL_WAVE_COUNT, sender_count);
+        let sent_bytes = (1.0 + growth) * self.sent_bytes;
+        (stall_ratio > growth + MIN_SPREADING_GAIN).then_some(Self {
+            sent_bytes,
+            merged_bytes: sent_bytes,
+            known_share: self.known_share / (1.0 + growth),
+            spreads_keys: true,
+            ..self
+        })
+    }
+
+    /// The rows of a key travel in one wave, so few keys make the steps unequal. Returns the time that this
+    /// adds, relative to the busy time. Few senders deal their frequent keys to all waves.
+    fn estimate_stall_ratio(&self, wave_count: f64, sender_count: usize) -> f64 {
+        let ratio = (4.0 * self.greatest_share * wave_count).sqrt().min(MAX_STALL_RATIO);
+        if self.spreads_keys || sender_count <= MAX_CUT_COUNT { 0.0 } else { ratio }
+    }
 }
 
 impl Network<'_> {
@@ -74,16 +105,13 @@ impl Network<'_> {
         });
         let mut busy_seconds = sender_seconds.chain(receiver_seconds).fold(0.0, f64::max);
         if senders.len().min(receivers.len()) > MAX_CUT_COUNT {
-            let byte_seconds = self.all_to_all_seconds.get_or_init(|| self.estimate_all_to_all());
-            busy_seconds = busy_seconds.max(size.sent_bytes * byte_seconds);
+            busy_seconds = busy_seconds.max(size.sent_bytes * self.estimate_all_to_all());
         }
         let busy_seconds = busy_seconds.min(size.merged_bytes / self.link_rate);
         let (latency_seconds, hop_count) = self.measure_shuffle_path(senders, receivers);
         let wave_count = self.choose_wave_count(busy_seconds, hop_count);
         let step_seconds = STEP_OVERHEAD_BYTES / self.link_rate + busy_seconds / wave_count;
-        // The rows of a key travel in one wave, so few keys make the steps unequal.
-        let stall_ratio = (4.0 * size.greatest_share * wave_count).sqrt().min(MAX_STALL_RATIO);
-        let stall_seconds = stall_ratio * busy_seconds * f64::from(senders.len() > MAX_CUT_COUNT);
+        let stall_seconds = size.estimate_stall_ratio(wave_count, senders.len()) * busy_seconds;
         Transfer {
             collective: None,
             total_bytes: size.sent_bytes,
@@ -126,32 +154,8 @@ impl Network<'_> {
     /// Returns the busiest link's time for each byte that all nodes send to all: by the mean distance,
     /// or by the cut between the nodes at two ends of the mesh.
     fn estimate_all_to_all(&self) -> f64 {
-        let graph = self.graph;
-        let Some(centre) =
-            graph.get_nodes().iter().max_by_key(|&node| graph.get_outgoing_edges(node).len())
-        else {
-            return 0.0;
-        };
-        let nodes = Rc::new(graph.list_reachable(centre));
-        let first_end = self.get_span(centre, &nodes).farthest_terminal;
-        let ends = [first_end, self.get_span(first_end, &nodes).farthest_terminal];
-        let [centre_hops, first_hops, second_hops] =
-            [centre, ends[0], ends[1]].map(|node| graph.get_hop_counts(node));
-        let sum_hops = |node: NodeId| {
-            f64::from(centre_hops[node.index()]).midpoint(first_hops[node.index()].into())
-        };
-        let mean_hop_count = nodes.iter().map(sum_hops).sum::<f64>() / nodes.len() as f64;
-        let mut order = nodes.iter().collect_vec();
-        order.sort_by_key(|node| {
-            i32::from(first_hops[node.index()]) - i32::from(second_hops[node.index()])
-        });
-        let [first_third, last_third] = [
-            order.chunks(order.len().div_ceil(3)).next(),
-            order.rchunks(order.len().div_ceil(3)).next(),
-        ]
-        .map(|third| third.unwrap_or_default().iter().copied().collect::<NodeSet>());
-        let cut_rate = graph.find_min_cut(&first_third, &last_third).bytes_per_second;
-        let total_rate = graph.get_edges().len() as f64 * self.link_rate;
-        (LOAD_IMBALANCE * mean_hop_count / total_rate).max(0.25 / cut_rate)
+        let Bisection { mean_hop_count, bytes_per_second, .. } = self.get_bisection();
+        let total_rate = self.graph.get_edges().len() as f64 * self.link_rate;
+        (LOAD_IMBALANCE * mean_hop_count / total_rate).max(0.25 / bytes_per_second)
     }
 }

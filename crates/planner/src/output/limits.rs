@@ -16,6 +16,8 @@ use crate::planner::Planner;
 const REPLANNING_SECONDS: f64 = 0.05;
 /// An operator that would cause this many tolerated delays stops without waiting for a faster plan.
 const ABORT_RATIO: f64 = 8.0;
+/// The encoded size of a row may be overestimated by this factor, because its columns are correlated.
+const MAX_WIDTH_ERROR: f64 = 2.0;
 
 /// After a smaller delay no new attempt is faster, because it repeats half of the plan on average.
 pub fn compute_tolerated_seconds(plan_cost: Cost) -> f64 {
@@ -146,6 +148,13 @@ pub fn check_time_budget(planner: &Planner, routed: &RoutedPlan) -> Result<()> {
         .iter()
         .max_by(|left, right| get_known_seconds(left).total_cmp(&get_known_seconds(right)));
     let Some(exchange) = slowest.filter(|_| known_seconds > budget_seconds) else { return Ok(()) };
+    // An exchange that exceeds the budget by itself sends nothing, and its senders measure their rows.
+    let is_measurable = !exchange.is_measured
+        && exchange.transfer.collective.is_some()
+        && get_known_seconds(exchange) > budget_seconds;
+    if is_measurable && known_seconds < MAX_WIDTH_ERROR * budget_seconds {
+        return Ok(());
+    }
     let (cut, bytes) = find_bottleneck(planner, exchange);
     let describe_join = |join| routed.column_names.insert_qualified_names(&format!(" for {join}"));
     let purpose = exchange.join.as_ref().map(describe_join).unwrap_or_default();

@@ -11,6 +11,7 @@ use crate::alternative::{PlanAlternative, compute_hash};
 use crate::cost::Cost;
 use crate::cost::network::{Collective, Transfer};
 use crate::output::column_names::ColumnNames;
+use crate::output::joint_routes::JointRoutes;
 use crate::output::limits::choose_size_limit;
 use crate::output::simplify::simplify_operator;
 use crate::output::transfers::replace_reductions;
@@ -44,6 +45,8 @@ pub struct RoutedExchange {
     /// The first join that reads the rows.
     pub join: Option<Join>,
     pub row_count: f64,
+    /// Whether an earlier attempt has measured the encoded size of the rows.
+    pub is_measured: bool,
     pub busy_seconds: f64,
     pub busiest_link_bytes: f64,
 }
@@ -51,6 +54,7 @@ pub struct RoutedExchange {
 struct Router<'a> {
     planner: &'a Planner<'a>,
     plan_cost: Cost,
+    joint_routes: JointRoutes<'a>,
     /// The nodes that run an operator.
     participants: NodeSet,
     /// The first is a placeholder for the control route, which depends on the others.
@@ -77,16 +81,17 @@ pub fn route_plan(
     homes: &NodeSet,
 ) -> Result<RoutedPlan> {
     let control_route = Route { trees: Vec::new() };
+    let (plan_cost, root) = (root.cost, &*replace_reductions(planner, root));
     let mut router = Router {
         planner,
-        plan_cost: root.cost,
+        plan_cost,
+        joint_routes: JointRoutes::new(planner, root),
         participants: homes.clone(),
         routes: vec![control_route],
         exchanges: Vec::new(),
         estimates: BTreeMap::new(),
     };
-    let root =
-        router.lower_alternative(&replace_reductions(planner, root), &planner.coordinator_nodes)?;
+    let root = router.lower_alternative(root, &planner.coordinator_nodes)?;
     let Router { participants, mut routes, exchanges, estimates, .. } = router;
     let trees = routes.iter().flat_map(|route| &route.trees);
     let members =
@@ -220,6 +225,7 @@ impl Router<'_> {
             join: None,
             endpoints: std::cmp::min_by_key(&*input.nodes, receivers, |nodes| nodes.len()).clone(),
             row_count: input.count_combined_rows(),
+            is_measured: self.planner.estimator.find_observed_size(input).is_some(),
             busy_seconds: transfer.busy_seconds,
             busiest_link_bytes: (transfer.busy_seconds * self.planner.network.link_rate)
                 .min(transfer.total_bytes),
@@ -254,10 +260,9 @@ impl Router<'_> {
         let route = if is_packed {
             let idle_graph = (exchange.busy_seconds > LOAD_HORIZON_SECONDS)
                 .then(|| context.graph.without_loads());
-            let packing = idle_graph
-                .as_ref()
-                .unwrap_or(context.graph)
-                .pack_trees(&collective.to_demand(), context.seed);
+            let graph = idle_graph.as_ref().unwrap_or(context.graph);
+            let packing = (self.joint_routes.find_route(collective))
+                .or_else(|| graph.pack_trees(&collective.to_demand(), context.seed));
             let (route, cost) = packing.ok_or_else(create_unreachable_error)?;
             exchange.busy_seconds =
                 exchange.busy_seconds.max(cost.seconds - exchange.transfer.latency_seconds);

@@ -96,12 +96,12 @@ pub fn join_elsewhere(
         .filter(|(_, is_new)| *is_new && planner.options.placement_search)
         .filter_map(|(input, _)| input.get_only_node());
     let larger = if left.profile.row_count >= right.profile.row_count { left } else { right };
-    let sinks = planner
-        .list_sinks(&wider.nodes)
-        .into_iter()
-        .chain(planner.list_meeting_nodes(larger))
-        .chain(homes)
-        .unique();
+    let wider_sinks = match planner.is_long_gather(larger) {
+        true => Vec::new(),
+        false => planner.list_sinks(&wider.nodes),
+    };
+    let sinks =
+        (wider_sinks.into_iter()).chain(planner.list_meeting_nodes(larger)).chain(homes).unique();
     let mut alternatives: PlanAlternatives = sinks.map(join_at).collect();
     alternatives.extend(join_at_right(planner, join, left, right));
     if planner.options.placement_search {

@@ -46,6 +46,18 @@ fn choose_keys(rows: &Profile, keys: &[Expr]) -> Vec<usize> {
     indexes
 }
 
+/// Whether each of `rows` is already on the node to which a shuffle by `keys` would send it.
+fn is_in_partitions(rows: &PlanAlternative, keys: &[Expr], partitions: &Partitions) -> bool {
+    let Profile { partition_keys: Some(ids), partitioner: Some(Partitioner::Hash(own)), .. } =
+        &rows.profile
+    else {
+        return false;
+    };
+    keys.iter().map(Expr::as_column).eq(ids.iter().copied().map(Some))
+        && **own == *partitions
+        && *rows.nodes == partitions.receivers
+}
+
 impl Planner<'_> {
     /// Brings the rows with equal `keys` to one of `receivers`, and combines them.
     pub fn partition_rows(
@@ -77,6 +89,9 @@ impl Planner<'_> {
         partitions: &Rc<Partitions>,
         is_duplex: bool,
     ) -> Rc<PlanAlternative> {
+        if ranges == KeyRanges::SINGLE_KEYS && is_in_partitions(input, keys, partitions) {
+            return input.clone();
+        }
         self.omit_derived_columns(input, keys, |input| {
             let merge_keys = input.list_merge_keys();
             let is_merge_key = |id| merge_keys.iter().any(|key| key.as_column() == Some(id));
@@ -94,6 +109,9 @@ impl Planner<'_> {
                 size.greatest_share *= f64::from(key_count > keys.len());
             } else {
                 size.merged_bytes = size.sent_bytes;
+                let (row_count, key_count) =
+                    (input.profile.row_count, input.profile.count_keys(keys).total);
+                size = size.spread_keys(row_count, key_count, input.nodes.len()).unwrap_or(size);
             }
             let mut transfer = self.network.estimate_shuffle(&input.nodes, partitions, size);
             charge_region_cut(self, input, &mut transfer);
@@ -115,6 +133,7 @@ impl Planner<'_> {
                 combine,
                 changes: GraphChanges::default(),
                 wave_count: 1,
+                spreads_keys: self.policy.make_choice(size.spreads_keys, input.lineage),
                 step_milliseconds: 1,
             });
             let receivers = Rc::new(partitions.receivers.clone());
@@ -153,6 +172,7 @@ impl Planner<'_> {
             known_share: size.known_sent_share / growth,
             sender_share: profile.get_busiest_share(),
             greatest_share,
+            spreads_keys: false,
         }
     }
 }

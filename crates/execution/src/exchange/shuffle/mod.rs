@@ -67,7 +67,7 @@ impl ExchangeRun<'_> {
         shuffle: &Shuffle,
         channel: &Communicator,
     ) -> JobResult<(Batch, Vec<SpilledBlock>)> {
-        let relay = Arc::new(Relay::new(schedule, shuffle, self.fields)?);
+        let relay = Arc::new(Relay::new(schedule, shuffle, self.fields, channel.rank())?);
         let own_rows = self.divide_own_rows(&relay, rows).await?;
         // While a rank waits for credit, it must take its neighbours' messages up to its own step. The
         // rank with the earliest step then gets all its credit, so the cycles of links cannot deadlock.

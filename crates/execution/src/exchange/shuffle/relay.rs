@@ -8,7 +8,9 @@ use cutwise_expression::{Expr, Field};
 use cutwise_holders::compute_codes;
 use cutwise_operators::{LocalContext, combine_batches};
 use cutwise_types::calendar::Infinity;
-use cutwise_types::{Batch, Column, ColumnData, DataType, Error, Result, hash_rows};
+use cutwise_types::{
+    Batch, Column, ColumnData, DataType, Error, NodeId, Result, hash_rows, mix_bits,
+};
 use serde::{Deserialize, Serialize};
 
 use super::schedule::{Link, Schedule, Step};
@@ -43,10 +45,17 @@ pub(super) struct Relay {
     fields: Vec<Field>,
     /// The column that is the first key, if no other key reads it.
     key_column: Option<usize>,
+    /// Selects this rank's waves if the shuffle spreads its keys.
+    wave_seed: Option<u64>,
 }
 
 impl Relay {
-    pub fn new(schedule: Schedule, shuffle: &Shuffle, fields: &[Field]) -> Result<Self> {
+    pub fn new(
+        schedule: Schedule,
+        shuffle: &Shuffle,
+        fields: &[Field],
+        rank: NodeId,
+    ) -> Result<Self> {
         let Some((first_key, other_keys)) = shuffle.keys.split_first() else {
             return Err(Error::internal("a shuffle has no key"));
         };
@@ -66,6 +75,7 @@ impl Relay {
             combine: shuffle.combine.clone(),
             fields: fields.to_vec(),
             key_column: fields.iter().position(is_key),
+            wave_seed: shuffle.spreads_keys.then(|| mix_bits(rank.0.into())),
         })
     }
 
@@ -139,6 +149,8 @@ impl Relay {
             indexes[(first_step - steps.start) as usize + wave].push(row);
         };
         for (row, (_, KeyPosition { partition, wave, .. })) in (0..).zip(self.locate_rows(&rows)?) {
+            let offset = self.wave_seed.map_or(0, |seed| mix_bits(seed ^ partition as u64) >> 32);
+            let wave = (wave + offset as usize) % wave_count;
             row_counts[wave] += 1;
             match row_counts[wave] <= max_row_count {
                 true => add_row(row, partition, wave),
@@ -209,6 +221,7 @@ impl Relay {
             rows.columns.swap(0, key_column);
             let column = &rows.columns[0];
             if let ColumnData::Integer(keys) = &column.data
+                && self.wave_seed.is_none()
                 && self.should_compact(indexes.iter().map(|&row| keys[row as usize]), slots.len())
             {
                 let compact_key = |row: usize| {
