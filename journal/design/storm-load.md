@@ -74,7 +74,7 @@ The small history, seed 51421, on which these were tuned. Each cell is one run, 
 | Writes elsewhere | 25 to 28 ms | **46 to 80 ms** |
 
 The suspect is the higher threshold for early pins: if the hub no longer pins first, all fences wait for it. That was not tested. The same comparison under link flaps and without faults showed no difference beyond the noise.
-On that mesh (seed 8841), four concurrent gathers of 15 MB often exceed their limit of 60 s without any fault, on both commits.
+On that mesh (seed 8841), four concurrent gathers of 15 MB often exceed their limit of 60 s without any fault, on both commits. [A later entry](concurrent-transfers.md#four-gathers-at-once) has the cause.
 
 ## A paused coordinator
 

@@ -1,7 +1,7 @@
 //! Routes several concurrent transfers, each between two nodes, so that their busiest link finishes early.
 //!
 //! Each transfer is divided into equal *units*. In turn, each unit takes the path that adds least to a smooth
-//! maximum of the links' busy times. journal/design/joint-routing.md has the measurements.
+//! maximum of the links' busy times. journal/design/concurrent-transfers.md has the measurements.
 
 use itertools::Itertools;
 
