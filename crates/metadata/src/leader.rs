@@ -39,13 +39,13 @@ pub enum RefreshPriority {
 type RefreshOutcome = watch::Receiver<Option<Result<Version>>>;
 
 pub(crate) struct RunningRefreshes {
-    outcomes: Mutex<BTreeMap<MetadataId, RefreshOutcome>>,
+    outcomes: Mutex<BTreeMap<MetadataId, (RefreshPriority, RefreshOutcome)>>,
     statistics_slots: Semaphore,
 }
 
 impl RunningRefreshes {
     pub async fn wait_until_idle(&self, metadata_id: MetadataId) {
-        let find_outcome = || self.outcomes.lock().get(&metadata_id).cloned();
+        let find_outcome = || Some(self.outcomes.lock().get(&metadata_id)?.1.clone());
         while let Some(mut outcome) = find_outcome()
             && outcome.wait_for(Option::is_some).await.is_ok()
         {}
@@ -166,7 +166,7 @@ pub async fn refresh_as_leader(
     }) {
         return Some(Ok(current.version));
     }
-    let id = request.metadata_key.compute_id();
+    let (id, priority) = (request.metadata_key.compute_id(), request.priority);
     let start_refresh = || {
         let (sender, receiver) = watch::channel(None);
         let leader = metadata.clone();
@@ -175,12 +175,15 @@ pub async fn refresh_as_leader(
             leader.refreshes.outcomes.lock().remove(&id);
             sender.send_replace(Some(result.map(|publication| publication.version)));
         });
-        receiver
+        (priority, receiver)
     };
-    let mut outcome =
+    let (running_priority, mut outcome) =
         metadata.refreshes.outcomes.lock().entry(id).or_insert_with(start_refresh).clone();
     let finished = tokio::time::timeout(POLL_INTERVAL, outcome.wait_for(Option::is_some)).await;
-    finished.ok()?.ok()?.clone()
+    // A background refresh is skipped where an awaited one runs, so that requester asks again.
+    let may_succeed =
+        (running_priority, priority) == (RefreshPriority::Background, RefreshPriority::Awaited);
+    finished.ok()?.ok()?.clone().filter(|result| result.is_ok() || !may_succeed)
 }
 
 async fn refresh_metadata(

@@ -278,3 +278,25 @@ async fn the_wait_for_a_fragment_includes_the_detection_of_an_unsuspected_loss()
     assert!(error.message.contains("reachable for 10s"), "{error}");
     assert!((10.0..11.0).contains(&seconds), "{seconds} s");
 }
+
+#[tokio::test(start_paused = true)]
+async fn analyze_does_not_share_the_refusal_of_a_background_refresh() {
+    // A refresh probes the remaining copy before it is refused, which takes long on these links.
+    let mut file = Topology::generate(TopologyKind::Ring, 8, 1).unwrap().to_file();
+    file.links.iter_mut().for_each(|link| link.latency_ms = 100.0);
+    let cluster = TestCluster::start(file.build_topology().unwrap(), SCHEMA, 1).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    let (home, catalog) = (NodeId(7), cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot());
+    let lost_nodes = [home, catalog.get_candidates(home)[0]];
+    let coordinator = (0..).map(NodeId).find(|node| !lost_nodes.contains(node)).unwrap();
+    lost_nodes.into_iter().for_each(|node| cluster.network.isolate_node(node));
+    sleep(Duration::from_secs(30)).await;
+    // Some of these statements meet the background refresh of their new table.
+    for index in 0..12 {
+        let load = format!("CREATE TABLE t{index} (id INTEGER); INSERT INTO t{index} VALUES (1)");
+        cluster.run_sql(coordinator, &load).await.unwrap();
+        sleep(Duration::from_millis(12_000 + 430 * index)).await;
+        cluster.run_sql(coordinator, "ANALYZE").await.unwrap();
+        cluster.run_sql(coordinator, &format!("DROP TABLE t{index}")).await.unwrap();
+    }
+}
