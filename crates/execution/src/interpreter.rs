@@ -20,11 +20,11 @@ use tokio::sync::oneshot;
 use crate::exchange::{RankSizes, SizeReports, StartedLookup};
 use crate::executor::RankExecutor;
 use crate::export::EXPORT_MEMORY_BYTES;
-use crate::program::{QueryProgram, compute_shape};
+use crate::program::QueryProgram;
 use crate::stage::{
-    BacklogEntry, CacheMode, Computation, Delegation, DelegationMode, MIN_TRACKED_ROW_COUNT,
-    Overflow, Pipeline, PipelineTask, Profiler, Stage, StageGraph, StageId, StageOutput,
-    StageOutputs, Work, get_operator_profiler, update_stage_record,
+    BacklogEntry, CacheMode, Computation, Delegation, DelegationMode, Overflow, Pipeline,
+    PipelineTask, Profiler, Stage, StageGraph, StageId, StageOutput, StageOutputs, Work,
+    get_operator_profiler, update_stage_record,
 };
 
 /// A stage holds at most this share of the node's memory, if its output can be streamed instead.
@@ -314,9 +314,7 @@ impl<'a> Interpreter<'a> {
         let (output, cpu_time) = if pipeline.is_short() {
             run_compute_unless(true, move || computation.compute_output(None)).await?
         } else {
-            let row_count = pipeline.count_input_rows(&rank.local);
-            let work = (row_count >= MIN_TRACKED_ROW_COUNT)
-                .then(|| Work { shape: compute_shape(&pipeline.plan), row_count });
+            let work = Work::from_pipeline(&pipeline, &rank.local);
             let delegation = self.prepare_delegation(&computation, work.is_some());
             let entry = match work {
                 Some(work) => Some(self.admit_work(work, delegation.as_ref()).await?),

@@ -11,6 +11,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_operators::LocalContext;
 use cutwise_runtime::{ComputeOwner, Share, read_thread_cpu_time};
 use cutwise_types::{Error, Result, SqlState};
 use lru::LruCache;
@@ -18,8 +19,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::Pipeline;
+use crate::program::compute_shape;
+
 /// A pipeline over fewer rows is not tracked.
-pub(crate) const MIN_TRACKED_ROW_COUNT: u64 = 200_000;
+const MIN_TRACKED_ROW_COUNT: u64 = 200_000;
 /// A pipeline that takes less than this is never refused.
 const SHORT_SECONDS: f64 = 0.02;
 /// The cost of a shape that has not been measured.
@@ -61,6 +65,15 @@ struct State {
 pub(crate) struct Work {
     pub shape: u32,
     pub row_count: u64,
+}
+
+impl Work {
+    /// Returns `None` for so few rows that the pipeline's fixed cost would distort the cost of its shape.
+    pub fn from_pipeline(pipeline: &Pipeline, context: &LocalContext) -> Option<Self> {
+        let row_count = pipeline.count_input_rows(context);
+        (row_count >= MIN_TRACKED_ROW_COUNT)
+            .then(|| Self { shape: compute_shape(&pipeline.plan), row_count })
+    }
 }
 
 struct Progress {

@@ -15,7 +15,7 @@ mod reuse;
 mod spill;
 mod suspension;
 
-pub(crate) use self::backlog::{Backlog, BacklogEntry, MIN_TRACKED_ROW_COUNT, Work};
+pub(crate) use self::backlog::{Backlog, BacklogEntry, Work};
 pub(crate) use self::computation::Computation;
 pub use self::delegation::DelegationMode;
 pub(crate) use self::delegation::{Delegation, Delegations, serve_delegations};

@@ -24,7 +24,7 @@ use futures::future::{OptionFuture, join_all};
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::protocol::{DelegatedPipeline, DelegationRequest, Offer, Outcome, decode_output};
 pub(crate) use self::server::serve_delegations;
@@ -58,6 +58,8 @@ const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// A copy stops after this many times the time that the rank's own node was expected to take.
 const TIMEOUT_FACTOR: f64 = 3.0;
 const MIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// In [`DelegationMode::All`], the rank's own run starts this long after that of the copy.
+const FORCED_HEAD_START: Duration = Duration::from_millis(250);
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -161,15 +163,7 @@ impl Delegation {
         entry: Option<BacklogEntry>,
     ) -> Result<TimedOutput> {
         if self.is_forced {
-            let forecast = Forecast { local_seconds: 10.0, ..Forecast::default() };
-            let hosts = self.node.list_copies(&self.version);
-            if let Some(index) = (self.node.draw_random() as usize).checked_rem(hosts.len()) {
-                let remote = self.reserve_host(hosts[index], forecast);
-                if let Some(output) = self.run_remotely(remote, &computation).await {
-                    return Ok(output);
-                }
-            }
-            return computation.run(entry).await;
+            return self.force_delegation(computation, entry).await;
         }
         let Some(entry) = entry else { return computation.run(None).await };
         let mut entry_id = entry.get_id();
@@ -205,6 +199,30 @@ impl Delegation {
             }
         }
         local.expect("a failed delegation has restarted the local run").await
+    }
+
+    async fn force_delegation(
+        &self,
+        computation: Computation,
+        entry: Option<BacklogEntry>,
+    ) -> Result<TimedOutput> {
+        let hosts = self.node.list_copies(&self.version);
+        let Some(index) = (self.node.draw_random() as usize).checked_rem(hosts.len()) else {
+            return computation.run(entry).await;
+        };
+        let remote = self.reserve_host(hosts[index], Forecast::default());
+        let mut remote = pin!(self.run_remotely(remote, &computation));
+        // No probe has shown that the copy runs.
+        let early_output = timeout(FORCED_HEAD_START, &mut remote).await;
+        let is_late = early_output.is_err();
+        if let Ok(Some(output)) = early_output {
+            return Ok(output);
+        }
+        tokio::select! {
+            biased;
+            Some(output) = remote, if is_late => Ok(output),
+            result = computation.run(entry) => result,
+        }
     }
 
     /// Whether a copy has the time for `work`, which this node would refuse.

@@ -16,9 +16,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::COMPRESSION_RATIO;
 use super::protocol::{DelegatedPipeline, DelegationRequest, Offer, Outcome};
-use crate::program::compute_shape;
 use crate::stage::computation::CancellationGuard;
-use crate::stage::{Backlog, Pipeline, Work};
+use crate::stage::{Backlog, BacklogEntry, Pipeline, Work};
 
 struct Server {
     node: Arc<JobNode>,
@@ -67,16 +66,17 @@ impl Server {
         let max_bytes = request.max_output_bytes;
         let decode = move || Ok((request.decode_pipeline(&context)?, context));
         let (pipeline, context) = run_compute(decode).await?;
-        let row_count = pipeline.count_input_rows(&context).max(1);
-        let work = Work { shape: compute_shape(&pipeline.plan), row_count };
-        let entry = self.backlog.admit_work(work, false)?;
+        let work = Work::from_pipeline(&pipeline, &context);
+        let entry = work.map(|work| self.backlog.admit_work(work, false)).transpose()?;
         run_compute(move || {
-            let context =
-                LocalContext { progress_listener: Some(entry.create_listener()), ..context };
+            let context = LocalContext {
+                progress_listener: entry.as_ref().map(BacklogEntry::create_listener),
+                ..context
+            };
             let (bytes, cpu_time) =
                 measure_cpu_time(|| encode_output(&pipeline, &context, max_bytes));
             let Some(bytes) = bytes? else { return Ok(Outcome::TooLarge) };
-            entry.record_cpu_time(cpu_time);
+            entry.into_iter().for_each(|entry| entry.record_cpu_time(cpu_time));
             Ok(Outcome::Rows { bytes, cpu_time })
         })
         .await
