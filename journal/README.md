@@ -11,6 +11,7 @@ Whole runs, with their methods and where the time went.
 - [baseline](measurements/baseline.md): The baseline
 - [correctness-cost](measurements/correctness-cost.md): What the correctness fixes cost on the path of every query and write
 - [earlier-benchmarks](measurements/earlier-benchmarks.md): Benchmarks and tests of earlier commits
+- [full-size-final](measurements/full-size-final.md): Full size, on the final design
 - [full-size-groups](measurements/full-size-groups.md): Full size with job groups, time windows and per-key kernels
 - [full-size-history](measurements/full-size-history.md): The main job on 35 billion rows
 - [full-size-runs](measurements/full-size-runs.md): Runs on 640 and 1,000 machines
@@ -36,6 +37,7 @@ One page for each invariant, with the symptom, cause, fix and test of each viola
 - [rewrites](bugs/rewrites.md): Rewrites and plans
 - [schema-changes](bugs/schema-changes.md): Schema changes
 - [sql-semantics](bugs/sql-semantics.md): SQL semantics
+- [tests-on-old-code](bugs/tests-on-old-code.md): The tests of nine plain-use bugs, on code without their fixes
 - [transactions](bugs/transactions.md): Transactions and keys
 
 ## Design
@@ -58,7 +60,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 - [coded-aggregates](design/coded-aggregates.md): Aggregates on stored codes
 - [content-cache](design/content-cache.md): Keeping finished work
 - [control-room](design/control-room.md): Control-room features
-- [delegation](design/delegation.md): Long queries in the storm
+- [delegation](design/delegation.md): Delegating pipelines to other copies
 - [derived-files](design/derived-files.md): Validating the derived data of operators and inference
 - [detours](design/detours.md): Detours and the delay of each hop
 - [differential-testing](design/differential-testing.md): Testing against PostgreSQL
