@@ -102,3 +102,29 @@ No other allocator was worth its memory:
 | jemalloc | 0.997 | 826 |
 | mimalloc | 1.000 | 1,239 |
 | tcmalloc | 0.969 | 1,236 |
+
+## The main thread's allocations, and timers
+
+Under the screens, on 16 small nodes that coordinate nothing, the main thread had 72% of the CPU time, and its calls of the allocator 15%. The rest was flat again. An idle node woke 36 times a second, over half of
+them for timers: Tokio wakes once more to move a deadline to the lowest level of its wheel.
+
+Separate clusters differed by 5% from noise alone, so each variant again ran on alternate nodes of two clusters. A temporary build chose the variant at its start. The cells are ratios of CPU time, in runs of 15 s.
+
+| Change | Idle | Writes | Reference mix at peak | Screens |
+| --- | --- | --- | --- | --- |
+| The main thread caches up to 2 MiB of freed blocks | 1.00 | 1.00 | 0.98 in four runs | 0.94, with 3% more memory |
+| Periodic timers share deadlines that are multiples of 256 ms | 0.85, 0.86 | 0.98 | 0.98 to 0.99 | |
+| The trace, over no recorder, no stored records and no probe for stalls | | | 1.004 to 1.024 in six runs; 1.016 on average | |
+
+The trace adds nothing to a query's messages.
+
+Three clusters of 16 nodes ran at once, on the fresh seed 25820. Cells are CPU seconds for 20 s of load. The last row includes other changes of the same hour.
+
+| Build | Idle | Writes | Queries | Both, in four runs | Link bytes for both |
+| --- | --- | --- | --- | --- | --- |
+| `c8142634` | 0.79 | 2.59 | 5.91 | 30.1 | 14.9 MB |
+| `58012e47` | 0.99 | 3.03 | 6.57 | 33.5 | 13.7 MB |
+| With both changes | 0.92 | 2.99 | 6.30 | 31.8 | 13.6 MB |
+
+The mix takes 1.06 times the CPU time of `c8142634`, down from 1.11, and the aim of 0.7 times that of `7d8482e` stays far off. No function of the project has over 2% by itself in these profiles, so the remaining rise has no known single cause.
+A binary on a tmpfs measured differently from one on the disk, perhaps for lack of huge pages, so compare binaries from one file system.

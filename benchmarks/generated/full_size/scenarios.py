@@ -40,6 +40,7 @@ from full_size.schedules import (
     PREPARATION_SECONDS,
     SCREEN_COUNT,
     group_by_shape,
+    prepend_connections,
     schedule_loads,
     schedule_panels,
     schedule_queries,
@@ -178,7 +179,8 @@ class ScenarioRunner:
         queries = schedule_queries(selected, rate, duration, seed, Random())
         count = max(2, math.ceil(rate / QUERIES_PER_MINUTE_PER_PROCESS))
         schedules: list[Schedule] = [
-            queries[index::count].copy for index in range(count)
+            prepend_connections(self.grid, queries[index::count]).copy
+            for index in range(count)
         ]
         if selections := schedule_queries(
             selected,

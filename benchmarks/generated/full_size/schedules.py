@@ -25,6 +25,8 @@ SCREEN_COUNT, PANELS_PER_SCREEN = 50, 10
 REFRESH_INTERVAL_SECONDS = 5
 # Writers and panels connect in this time before a scenario starts.
 PREPARATION_SECONDS = 6
+# The ad-hoc queries of this many seconds get their connections then too.
+PREPARED_QUERY_SECONDS = 3
 # A panel whose previous refresh is unfinished needs a second connection.
 CONNECTIONS_PER_PANEL = 2
 # If the panels need further connections, all open at once, which takes seconds.
@@ -112,6 +114,16 @@ def schedule_connections(grid: Grid, nodes: list[int]) -> Iterator[Record]:
     for index, node in enumerate(nodes):
         offset = (PREPARATION_SECONDS - 1) * index / len(nodes) - PREPARATION_SECONDS
         yield {"node": grid.names[node], "offset_seconds": offset, "lead_seconds": 0}
+
+
+def prepend_connections(grid: Grid, queries: list[Record]) -> list[Record]:
+    """The queries of the first seconds would otherwise all connect at once."""
+    nodes = [
+        grid.names.index(query["node"])
+        for query in queries
+        if query["offset_seconds"] < PREPARED_QUERY_SECONDS
+    ]
+    return [*schedule_connections(grid, nodes), *queries]
 
 
 def schedule_panels(
