@@ -21,7 +21,7 @@ pub(crate) const MAGIC: [u8; 4] = *b"CUTW";
 pub(crate) const GREETING_BYTES: usize =
     MAGIC.len() + 5 * size_of::<u16>() + size_of::<u64>() + ClusterIdentity::ENCODED_BYTES;
 /// Nodes with different versions refuse each other.
-pub const PROTOCOL_VERSION: u16 = 19;
+pub const PROTOCOL_VERSION: u16 = 20;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a caller that is no neighbour may take to begin its probe.
 const PROBE_START_TIMEOUT: Duration = Duration::from_secs(2);
