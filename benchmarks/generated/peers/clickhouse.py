@@ -33,7 +33,8 @@ CLICKHOUSE_CONFIG = """<yandex>
   <mark_cache_size>5368709120</mark_cache_size>
   <remote_servers>{clusters}</remote_servers>
   <profiles><default>
-    <max_threads>1</max_threads>
+    <!-- With fewer threads, the coordinator reads plain rows from one shard at a time. -->
+    <max_threads>{node_count}</max_threads>
     <max_execution_time>{timeout_seconds}</max_execution_time>
     <background_pool_size>1</background_pool_size>
     <background_schedule_pool_size>1</background_schedule_pool_size>
@@ -145,6 +146,7 @@ def run_clickhouse(deployment: Deployment) -> Iterator[System]:
         config_path = directory / f"{node}.xml"
         config_path.write_text(
             CLICKHOUSE_CONFIG.format(
+                node_count=len(network.nodes),
                 sql_port=SQL_PORT,
                 http_port=HTTP_PORT,
                 data_directory=directory / node,
