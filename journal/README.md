@@ -19,6 +19,7 @@ Whole runs, with their methods and where the time went.
 - [full-size-storm](measurements/full-size-storm.md): All six scenarios at full size
 - [past-runs](measurements/past-runs.md): Past runs
 - [peer-comparison](measurements/peer-comparison.md): Comparing first runs with ClickHouse and PostgreSQL
+- [peers-with-delay](measurements/peers-with-delay.md): Peers over delayed links, and at full size
 - [promise-check](measurements/promise-check.md): Checking the promises on real machines
 
 ## Bugs
@@ -58,6 +59,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 - [cluster-identity](design/cluster-identity.md): Cluster identity
 - [cluster-startup](design/cluster-startup.md): Starting 640 nodes on one machine
 - [coded-aggregates](design/coded-aggregates.md): Aggregates on stored codes
+- [concurrent-transfers](design/concurrent-transfers.md): Transfers that share links
 - [content-cache](design/content-cache.md): Keeping finished work
 - [control-room](design/control-room.md): Control-room features
 - [delegation](design/delegation.md): Delegating pipelines to other copies
