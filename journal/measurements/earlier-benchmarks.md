@@ -130,6 +130,67 @@ On seeds 474035 and 913877, the median first run took 1.59 times its reference t
 Background work took 16 to 59 s on five seeds. On these two and 400463, the driver detected no idle period and started after 300 s. In a rerun of
 474035 with that symptom, the nodes were idle but for 1.2 kB/s on a link, near the driver's threshold of 2 kB/s.
 
+## Against the network's bounds
+
+### Rounds
+
+`cargo run --release -p cutwise-experiments -- rounds 1 64 docs/images/rounds.svg` runs the real nodes in one process,
+on 2 Mbit/s links of 5 ms, with a paused clock. So the rounds include headers and queueing but no CPU
+time. Two minutes after the load, each query runs twice, and each answer is checked. The figures are of commit `5ea1b92`, with seed 1.
+
+The queries are a star, paths of 3, 5 and 7 tables, a snowflake and a triangle. The bound is twice the
+hops to the farthest home or, if larger, the entropy of the keys that must cross the minimum cut over
+its capacity in both directions. The cells have the median and the greatest ratio of a first run's rounds to the
+bound, and in parentheses the median of the second run.
+
+| Topology | Fragments of 50 to 800 rows | Pinned tables of 1,000 rows | With two pinned tables of 2 million keys |
+| --- | --- | --- | --- |
+| Mesh, 640 nodes | 1.62, 1.67 (1.56) | 1.73, 1.81 (1.63) | 1.59, 1.61 (1.59) |
+| Tree, 640 nodes | 1.41, 1.58 (1.39) | 1.73, 1.80 (1.62) | 1.45, 1.46 (1.45) |
+| Grid, 640 nodes | 1.44, 1.49 (1.34) | 1.57, 1.71 (1.58) | 1.90, 1.97 (1.90) |
+| Line, 640 nodes | 1.40, 1.41 (1.30) | 1.44, 1.45 (1.37) | 3.41, 3.45 (3.32) |
+| Mesh, 64 nodes | 1.54, 1.65 (1.44) | 1.47, 1.72 (1.44) | 1.58, 1.58 (1.56) |
+| Tree, 64 nodes | 1.55, 1.64 (1.44) | 1.53, 1.67 (1.49) | 1.42, 1.43 (1.42) |
+| Grid, 64 nodes | 1.40, 1.54 (1.30) | 1.44, 1.74 (1.43) | 1.56, 1.58 (1.56) |
+| Line, 64 nodes | 1.37, 1.48 (1.31) | 1.53, 1.58 (1.38) | 1.49, 1.51 (1.48) |
+
+The target is a median of 1.5 and a maximum of 3. Of the 24 cells, 13 exceed that median, and the last one of the 640-node line also the maximum. There, the
+two large tables are 506 hops apart. The travel time and the transfer time then add up, whereas the bound is only the larger of them.
+In the whole last column, one direction also carries a second join column, which the bound leaves out.
+
+A join of two pinned tables of 2 million random 32-bit keys (`cutwise-experiments cuts 1`) moves 3.42 MB
+over the cut, half in each direction, and 1.09 times the entropy of one key set:
+
+| Links in the cut | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Seconds | 6.91 | 3.48 | 2.34 | 1.78 |
+
+### Keys without locality
+
+`cutwise-experiments shuffles 9041 640 mesh 5000` times first runs in the same simulation, with 5,000 and 1,000 rows on each of 640 nodes. The target is 200 rounds.
+
+| Query | A plain count | Foreign-key join | `GROUP BY ... HAVING` | Window | Band join | Band join with a key of 200 values |
+| --- | --- | --- | --- | --- | --- | --- |
+| Rounds | 31 | 133 | 127 | 129 | 131 | 133 |
+
+### Tree packing
+
+`benchmarks/packing.py` merges vectors of random 60-bit values on real node processes, with links of
+2 Mbit/s and 5 ms. This is one run of commit `167cbc1`, with all nodes on an idle 8-core AMD EPYC.
+
+| Four nodes, 750 kB each | Known rounds | Measured rounds | Ratio |
+| --- | --- | --- | --- |
+| Line | 602 | 700 | 1.16 |
+| Ring | 302 | 361 | 1.20 |
+| Clique | 201 | 244 | 1.21 |
+
+| 30 queries at once, 32 nodes, 150 kB each | Time | Busiest link over the optimum |
+| --- | --- | --- |
+| Packed trees | 9.1 s | 1.02 |
+| Shortest-path trees | 14.2 s | 1.50 |
+
+Small queries beside the packed burst had a p99 of 0.20 s.
+
 ## Other benchmarks
 
 These ran with all nodes on one 8-core machine, and links of 2 Mbit/s and 5 ms. Each script describes its workload. The last column has the
