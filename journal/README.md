@@ -21,6 +21,7 @@ Whole runs, with their methods and where the time went.
 - [peer-comparison](measurements/peer-comparison.md): Comparing first runs with ClickHouse and PostgreSQL
 - [peers-with-delay](measurements/peers-with-delay.md): Peers over delayed links, and at full size
 - [promise-check](measurements/promise-check.md): Checking the promises on real machines
+- [tests-on-old-code](measurements/tests-on-old-code.md): The tests of nine plain-use bugs, on code without their fixes
 
 ## Bugs
 
@@ -38,7 +39,6 @@ One page for each invariant, with the symptom, cause, fix and test of each viola
 - [rewrites](bugs/rewrites.md): Rewrites and plans
 - [schema-changes](bugs/schema-changes.md): Schema changes
 - [sql-semantics](bugs/sql-semantics.md): SQL semantics
-- [tests-on-old-code](bugs/tests-on-old-code.md): The tests of nine plain-use bugs, on code without their fixes
 - [transactions](bugs/transactions.md): Transactions and keys
 
 ## Design
