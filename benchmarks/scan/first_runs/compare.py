@@ -51,10 +51,15 @@ from statements import (
     EVENT_QUERIES,
     list_reading_queries,
     list_second_reading_queries,
+    list_window_queries,
 )
 
 SECTIONS = ["readings", "ad_hoc", "aged", "clustered", "cores", "events", "rooflines"]
-STATEMENT_SETS = {"first": list_reading_queries, "second": list_second_reading_queries}
+STATEMENT_SETS = {
+    "first": list_reading_queries,
+    "second": list_second_reading_queries,
+    "windows": list_window_queries,
+}
 SORT_KEYS = {
     "readings": "PARTITION BY toYYYYMM(read_at) ORDER BY (meter_id, read_at)",
     "events": "ORDER BY logged_at",
@@ -290,7 +295,7 @@ def main() -> None:
         "--statements",
         choices=STATEMENT_SETS,
         default="first",
-        help="on readings; the second set was written after the tuning on the first",
+        help="on readings; the other sets were written after the tuning on the first",
     )
     parser.add_argument(
         "--only",

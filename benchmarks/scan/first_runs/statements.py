@@ -213,6 +213,82 @@ def list_second_reading_queries(day_count: int) -> list[Query]:
     ]
 
 
+def list_window_queries(_day_count: int) -> list[Query]:
+    """Return windows by meter that were written after the tuning. The odd factors avoid ties, which the peers decide in doubles."""
+    by_meter = "PARTITION BY meter_id ORDER BY read_at"
+    by_day = "PARTITION BY meter_id, date_trunc('day', read_at)"
+
+    def count_rows(columns: str, condition: str) -> str:
+        return f"SELECT count(*) FROM (SELECT {columns} FROM readings) results WHERE {condition}"
+
+    def create_range_query(name: str, bounds: str) -> Query:
+        """`bounds` has format fields before and after each number of seconds."""
+        sql = count_rows(
+            f"sum(kwh) OVER ({by_meter} RANGE BETWEEN {bounds}) AS total", "total > 5"
+        )
+        seconds_sql = sql.replace("BY read_at", "BY toUInt32(read_at)").format("", "")
+        return Query(name, sql.format("INTERVAL '", " seconds'"), None, seconds_sql)
+
+    return [
+        Query(
+            "above_moving_mean",
+            count_rows(
+                f"kwh, avg(kwh) OVER ({by_meter} ROWS BETWEEN 48 PRECEDING AND 1 PRECEDING) AS mean",
+                "kwh > 1.700001 * mean",
+            ),
+        ),
+        Query(
+            "voltage_outliers",
+            count_rows(
+                f"voltage, avg(voltage) OVER ({by_meter} ROWS 11 PRECEDING) AS mean, stddev_samp(voltage) OVER ({by_meter} ROWS 11 PRECEDING) AS deviation",
+                "abs(voltage - mean) > 2.500001 * deviation + 0.001",
+            ),
+        ),
+        Query(
+            "rolling_peaks",
+            count_rows(
+                f"kwh, max(kwh) OVER ({by_meter} ROWS 15 PRECEDING) AS peak",
+                "kwh = peak",
+            ),
+        ),
+        create_range_query(
+            "earlier_hours", "{0}21600{1} PRECEDING AND {0}3600{1} PRECEDING"
+        ),
+        create_range_query("later_hours", "CURRENT ROW AND {0}14400{1} FOLLOWING"),
+        Query(
+            "first_of_each_reading",
+            count_rows(
+                "voltage, row_number() OVER (PARTITION BY meter_id, read_at ORDER BY kwh DESC) AS number",
+                "number = 1 AND voltage > 235",
+            ),
+        ),
+        Query(
+            "daily_allowance",
+            count_rows(
+                f"sum(kwh) OVER ({by_day} ORDER BY read_at) AS used", "used > 20"
+            ),
+        ),
+        Query(
+            "near_daily_peak",
+            count_rows(f"kwh, max(kwh) OVER ({by_day}) AS peak", "kwh * 10 > peak * 9"),
+        ),
+        Query(
+            "hourly_ranks",
+            count_rows(
+                "rank() OVER (PARTITION BY meter_id, date_trunc('hour', read_at) ORDER BY voltage) AS position",
+                "position > 2",
+            ),
+        ),
+        Query(
+            "quality_changes",
+            count_rows(
+                f"quality, lag(quality, 1, quality) OVER ({by_meter}) AS previous",
+                "quality <> previous",
+            ),
+        ),
+    ]
+
+
 EVENT_QUERIES = [
     Query(
         "text_search", "SELECT count(*) FROM events WHERE message LIKE '%overcurrent%'"
