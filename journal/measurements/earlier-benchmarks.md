@@ -232,7 +232,7 @@ DuckDB 2.0.1 one thread and its data in memory. Every answer is checked. The scr
 | First runs of generated joins, the busiest of 16 nodes, three runs | `generated/run.py --seed 88120 --rows 10000000 --phases first` | 0.52 to 0.59 | p90 1.9 to 2.1, worst 4.0 |
 | The same on a seed that was not profiled | `--seed 51724` | 0.94 | p90 2.0, worst 4.6 |
 
-These runs predate the exact sums in machine words, which [Aggregates](../../docs/performance-operators.md#aggregates) measures.
+These runs predate the exact sums in machine words, which [the first runs](../../docs/performance-operators.md#first-runs-against-duckdb-and-clickhouse) measure.
 
 No statement is refused. From 6 to 60 million rows, 54 statements grow at most 12x, and the other six up to 15.8x.
 

@@ -349,7 +349,7 @@ AD_HOC_QUERIES = [
         "SELECT count(*), max(total) FROM (SELECT sum(kwh) AS total FROM readings JOIN meters USING (meter_id) WHERE voltage > 225 GROUP BY feeder, date_trunc('hour', read_at)) hours",
     ),
     Query(
-        "apparent_energy",
+        "apparent_power",
         "SELECT region, avg(voltage * power_factor) FROM readings JOIN meters USING (meter_id) WHERE kwh > 0.05 GROUP BY 1",
     ),
     Query(
