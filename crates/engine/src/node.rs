@@ -31,6 +31,7 @@ use crate::maintenance::retention::expire_rows_periodically;
 use crate::maintenance::spill_space::ReclaimableStorage;
 use crate::query::unavailable_homes::UnavailableHomes;
 use crate::routing::serve_routed_writes;
+use crate::writes::pauses::pause_writes_for_starved_reads;
 use crate::writes::repeated_inserts::{RecentWriters, record_recent_writers};
 use crate::writes::table_locks::TableLocks;
 
@@ -243,6 +244,7 @@ impl Node {
         };
         node.spawn_task(serve_activity_requests(node.clone()));
         node.spawn_task(serve_routed_writes(node.clone()));
+        node.spawn_task(pause_writes_for_starved_reads(node.clone()));
         node.spawn_task(record_recent_writers(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));
         node.spawn_task(import_diverged_copies(node.clone()));

@@ -41,6 +41,7 @@ mod retry_queue;
 mod row_summary;
 mod silences;
 mod snapshots;
+mod starvation;
 mod tree_cache;
 mod wire;
 
@@ -59,5 +60,6 @@ pub use retrier::Retrier;
 pub use retry::{Feedback, RetryLimits};
 pub use row_summary::{RowSummaries, RowSummary};
 pub use snapshots::{SnapshotLease, SnapshotRequest};
+pub use starvation::{StarvedRead, StarvedReads};
 pub use tree_cache::TreeCache;
 pub use wire::{Program, ProgramKind};

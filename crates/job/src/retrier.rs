@@ -11,6 +11,7 @@ use crate::coordinator::{JobAttempt, run_job};
 use crate::resumption::RetainedSnapshot;
 use crate::retry::{FailedAttempt, RetryState, decide_retry};
 use crate::snapshots::SnapshotAccess;
+use crate::starvation::Refusals;
 use crate::{
     CostClass, Failure, Fault, Feedback, Job, JobId, JobNode, JobOutput, JobResult, Priority,
     ReplicaHosts, RetryLimits, Stale,
@@ -34,6 +35,7 @@ pub struct Retrier<F = ()> {
     snapshot: Arc<Mutex<Option<RetainedSnapshot>>>,
     /// Whether the current attempt resumes `snapshot`.
     is_resuming: bool,
+    refusals: Refusals,
 }
 
 impl<F: Feedback> Retrier<F> {
@@ -54,6 +56,7 @@ impl<F: Feedback> Retrier<F> {
             cost: CostClass::default(),
             snapshot: Arc::default(),
             is_resuming: false,
+            refusals: Refusals::default(),
         }
     }
 
@@ -90,8 +93,13 @@ impl<F: Feedback> Retrier<F> {
         tables: &[TableId],
     ) -> (ReplicaHosts, NodeSet) {
         self.start_attempt();
+        tables.clone_into(&mut self.refusals.tables);
         let (hosts, unavailable_homes) =
             self.state.choose_hosts(&self.node, catalog, homes, tables).await;
+        // A home that is busy with writes to several homes also fails its probe.
+        if unavailable_homes.iter().any(|home| self.node.mesh.is_reachable(home)) {
+            self.refusals.record_refusal(&self.node.starved_reads);
+        }
         let times =
             unavailable_homes.iter().map(|home| self.node.find_silence_start(catalog, home));
         if let Some(time) = times.flatten().min().filter(|&time| time < self.start_time) {
@@ -150,6 +158,9 @@ impl<F: Feedback> Retrier<F> {
     /// or the index that the caller must refresh first.
     pub async fn prepare_retry(&mut self, mut failure: Failure) -> Result<Option<Stale>> {
         let node = &self.node;
+        if matches!(failure, Failure::Fault(Fault::Unreadable(_))) {
+            self.refusals.record_refusal(&node.starved_reads);
+        }
         if !matches!(failure, Failure::Fault(Fault::Disconnected | Fault::Unavailable(_))) {
             self.snapshot = Arc::default();
         }

@@ -120,6 +120,10 @@ impl Executor {
         self.get_retained_outputs().retain_rows(&self.state.node, rows)
     }
 
+    pub fn watch_starved_reads(&self) -> tokio::sync::broadcast::Receiver<crate::StarvedRead> {
+        self.state.node.starved_reads.subscribe()
+    }
+
     /// Tells the holder indexes, in the background, of `rows` that this node inserts into `table`.
     pub fn register_rows(&self, table: TableId, rows: &Batch) {
         self.state.ranks.metadata.register_rows(table, rows);

@@ -33,7 +33,7 @@ pub use cutwise_execution::{
 };
 pub use cutwise_job::{
     JobNodeConfig as ExecutorConfig, RowSummaries, RowSummary, SnapshotLease, SnapshotOverlay,
-    SnapshotRequest, are_definitions_current, is_binding_valid,
+    SnapshotRequest, StarvedRead, are_definitions_current, is_binding_valid,
 };
 use cutwise_planner::{PlannedQuery, PlannerOptions};
 use cutwise_types::Batch;

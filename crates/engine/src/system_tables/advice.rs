@@ -82,6 +82,13 @@ fn advise_on_lost_commits(catalog: &CatalogSnapshot) -> Vec<Advice> {
 fn advise_on_losses(catalog: &CatalogSnapshot) -> Vec<Advice> {
     let (mut items, incomplete_homes) =
         (advise_on_lost_commits(catalog), catalog.list_unacknowledged_losses());
+    let exception = match catalog.lost_commits.unknown_numbers.is_empty() {
+        true => "",
+        false => {
+            " If --acknowledge-loss has aborted an UPDATE of several homes, NAME_deleted_ID may have \
+             its old rows while no table has its new rows. Do not delete those; repeat the UPDATE there."
+        }
+    };
     // The tables of a removed home remain.
     for home in (0..catalog.topology.get_index_count() as u16).map(cutwise_types::NodeId) {
         let (name, tables) = (catalog.topology.get_name(home), catalog.list_diverged_tables(home));
@@ -92,7 +99,7 @@ fn advise_on_losses(catalog: &CatalogSnapshot) -> Vec<Advice> {
                  those tables. The tables of different nodes may hold the same rows; apply those once.",
                 tables.join(", ")
             );
-            items.push(Advice { text, command: None });
+            items.push(Advice { text: text + exception, command: None });
         }
         if incomplete_homes.contains(home) {
             let text = format!(

@@ -160,13 +160,8 @@ impl Session {
         has_priority: bool,
     ) -> CatalogChange {
         let changes = self.transaction.writes.list_refills();
-        let preparation = TransactionStep::Prepare {
-            transaction: SchemaTransaction { changes, ..SchemaTransaction::default() },
-            coordinator: self.node.get_id(),
-            locks: NameLocks::default(),
-        };
-        let distribution = self.build_distribution(tables, has_priority);
-        CatalogChange::Batch(vec![preparation.apply_to(id), distribution.apply_to(id)])
+        let transaction = SchemaTransaction { changes, ..SchemaTransaction::default() };
+        build_numbering(&self.node, id, transaction, self.build_distribution(tables, has_priority))
     }
 
     /// Proposes the number of a single statement that writes `tables`, unless that is likely to fail.
@@ -289,4 +284,16 @@ async fn wait_for_priority(node: &Node, is_changed: impl Fn(TableId) -> bool) {
         let end = snapshots.wait_for(|catalog| !catalog.prepared_transactions.contains_key(&id));
         let _ = timeout(MAX_PRIORITY_WAIT, end).await;
     }
+}
+
+/// Returns the change that prepares `transaction` under `id`, with `node` as its coordinator, and numbers it.
+pub(crate) fn build_numbering(
+    node: &Node,
+    id: u64,
+    transaction: SchemaTransaction,
+    distribution: TransactionStep,
+) -> CatalogChange {
+    let (coordinator, locks) = (node.get_id(), NameLocks::default());
+    let preparation = TransactionStep::Prepare { transaction, coordinator, locks };
+    CatalogChange::Batch(vec![preparation.apply_to(id), distribution.apply_to(id)])
 }

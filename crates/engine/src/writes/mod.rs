@@ -3,6 +3,7 @@
 pub(crate) mod commit;
 pub(crate) mod distributed_commit;
 pub(crate) mod dml;
+pub mod pauses;
 pub mod refills;
 pub(crate) mod repeated_inserts;
 pub(crate) mod table_locks;

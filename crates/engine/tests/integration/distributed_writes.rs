@@ -598,3 +598,40 @@ async fn truncation_of_several_tables_conflicts_with_a_refill_on_the_only_home_o
         .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn continuous_writes_to_several_tables_do_not_starve_a_read() {
+    let mut file = build_ring().to_file();
+    file.links.iter_mut().for_each(|link| link.latency_ms = 40.0);
+    let tables = (0..12).map(|index| format!("CREATE TABLE events_{index} (id INTEGER);"));
+    let schema = String::from_iter(tables) + SCHEMA;
+    let cluster = &TestCluster::start(file.build_topology().unwrap(), &schema, 1).await.unwrap();
+    let insert_rows = async |index: u16| {
+        let mut random = ChaCha8Rng::seed_from_u64(index.into());
+        let text = format!(
+            "INSERT INTO events_{index} (cutwise_node, id) VALUES ('s001', 1), ('s003', 1)"
+        );
+        loop {
+            sleep(Duration::from_millis(random.random_range(0..200))).await;
+            cluster.run_sql(NodeId(index % 4), &text).await.unwrap();
+        }
+    };
+    let take_snapshots = async {
+        let transaction = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE counters; \
+                           SELECT count(*) % 2 FROM events_7";
+        let counts = (0..12).map(|index| format!("(SELECT count(*) FROM events_{index}) % 2"));
+        let query = format!("SELECT {}", Vec::from_iter(counts).join(" + "));
+        for (node, text) in (0..4).flat_map(|node| [(node, transaction), (node, &query)]) {
+            sleep(3 * SECOND).await;
+            let mut session = cluster.open_session(NodeId(node));
+            let rows = timeout(15 * SECOND, run_statement(&mut session, text)).await;
+            assert_eq!(rows.as_deref(), Ok("[0]"), "{text} on node {node}");
+        }
+        cluster.run_sql(NodeId(2), "SELECT pg_create_restore_point('busy')").await.unwrap();
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((0..12).map(insert_rows)) => {}
+        () = take_snapshots => {}
+    }
+}
