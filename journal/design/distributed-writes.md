@@ -114,8 +114,49 @@ The simulation finds a reader that guesses an outcome in 8 of 16 seeds, and a co
   configurations with 40 or 100 ms links had a failure before, and none after. The delay is still an estimate: a barrier on each home would be exact, and needs a new message.
 - Of several waiting writes, one could lose every race for the next number, and fail after 10 s. With a backoff that shrinks with the waiting time, the slowest took 2.0 s.
 
+## Fewer rounds
+
+A statement took six rounds in sequence: its query, `Open`, `Apply`, `Distribute`, `Prepare` and `Commit`. Three of them were 640 calls over the few links of one node. It now takes four, and sends a step once on each link.
+
+| Seconds on 640 simulated nodes | Seed | Erasure on 3 homes | On 640 | `INSERT ... SELECT` | `CREATE TABLE AS` | `UPDATE` | `TRUNCATE` |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| One call for each home | 1 | 0.98 | 1.68 | 1.89 | 2.78 | 1.93 | 1.48 |
+| Multicasts that open the sessions, and `Distribute` beside `Apply` | 1 | 0.69 | 0.86 | 0.86 | 1.56 | 1.19 | 0.82 |
+| Multicasts alone | 9001 | 0.94 | 1.20 | 1.16 | 1.72 | 1.53 | 1.13 |
+| Both | 9001 | 0.78 | 1.06 | 1.01 | 1.73 | 1.40 | 0.97 |
+
+So the early number gains 0.15 s, and the multicasts the other 0.9 s. The four rounds that remain each cross the mesh and return, which takes at least 0.12 s. `CREATE TABLE AS` still has a round for its staging, and one for its name.
+
+The multicast follows each node's own routes, so it needs no tree in its header. Reliable delivery in the tree was rejected: the calls to single homes already repeat a step safely, and remain as the path after any loss.
+
+## Uploads in both directions
+
+The fixed cost had explained only 1.8 s of the rollup's 2.9 s on 640 real nodes. On 24 processes, a home's own rollup of 42,000 rows took 0.56 s alone, but up to 1.05 s while all homes ran theirs, and on other homes each time.
+When two neighbours uploaded to each other, the requests for chunks waited in the background class, behind the 256 KiB of chunks in the other direction. With the requests at write priority, the slowest home takes 0.71 s, and the
+distributed statement 1.09 s instead of 1.32 s. On two simulated nodes, the second of two uploads of 1.08 s had taken 1.90 s.
+
+With 1.2 million rows on 24 processes, the rollup takes 2.95 and 3.16 s, against 2.25 and 2.27 s for the slowest home: 1.3 and 1.4 times. Beside a compiler, one run took 4.44 against 2.57 s.
+
+## Reads between frequent writes
+
+Faster writes made a weakness worse. A fenced pin refuses an undecided intent, so a read needs an instant without one on any of its tables and homes. On six nodes with 40 ms links, beside eight clients that each wrote their own table,
+a query of all eight tables had a median of 1.7 to 4.4 s before, and 16 to 89 s with multicasts.
+
+| Option | Verdict |
+| --- | --- |
+| A fenced pin waits for the outcome | It deadlocks with a write whose other `Prepare` waits for the query's fence, and blocks inserts meanwhile. |
+| A home that has refused pins delays its next staging | Most homes of a large grid never see two refusals. One refusal is too weak a signal: a client that reads its own write causes it. |
+| A snapshot pauses the writers after 1.5 s | Built first. A query's duration says nothing about its pins, so it served snapshots only. |
+| **A refused read takes a write number for each busy table** | Chosen. The catalog already excludes two writes to one table. It begins only when a further write does, and commits its empty write, which takes no space. |
+
+The query now has a median of 0.3 s and takes at most 2.6 s, and a restore point 3.1 s instead of 25 s. A first version waited for two refused pins, and missed that the probes between the attempts starve too.
+
+## Refills
+
+Two transactions that each emptied and refilled a table conflicted only on its old rows. The catalog now stores the version of each table's last refill, and a table with one home uses that home's count of replacements.
+The simulation found that the `INSERT` after a `TRUNCATE` without rows counted as a whole transaction, and was repeated by itself. A model that tested real processes found that a `TRUNCATE` of several tables bypassed the home's count.
+
 ## Not done
 
-- Opening a remote session is a round trip of its own, and each step is 640 unicasts. A tree would carry them as it does a job.
 - A statement that reads its transaction's writes on several homes is refused. The job would need an overlay on each of them.
-- Two transactions that each empty and refill a table conflict on its old rows. If it had none, both commit.
+- A refill under local scope and one of all homes conflict only by their common rows.
