@@ -359,4 +359,5 @@ Found on 7d8482e by the independent operations tester, a model.
   others before it votes, and a leader appends that first. An operator can abort the write, and a report that contradicts the catalog makes all answers warn. Replicated tables warn after such a recovery.
 - **Rejected:** Aborting at once with a warning deletes the prepared rows, so a returning disk could no longer complete the write. Committing if all reachable homes have prepared is wrong when a lost one had refused, and the catalog does not know the homes of a write with priority.
 - **Cost:** Catalog format 7. A voter makes a quorum read before it aborts another node's write.
+- **What remains:** If an operator aborts an `UPDATE` that had committed, a returning replica offers its old rows as lost deletions, but not its new rows. Their ids are in the common log, as those of rows that were deleted later are. `cutwise status` says to keep the old rows.
 - **Tests:** crates/engine/tests/integration/lost_commits.rs.

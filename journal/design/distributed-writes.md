@@ -124,6 +124,7 @@ A statement took six rounds in sequence: its query, `Open`, `Apply`, `Distribute
 | Multicasts that open the sessions, and `Distribute` beside `Apply` | 1 | 0.69 | 0.86 | 0.86 | 1.56 | 1.19 | 0.82 |
 | Multicasts alone | 9001 | 0.94 | 1.20 | 1.16 | 1.72 | 1.53 | 1.13 |
 | Both | 9001 | 0.78 | 1.06 | 1.01 | 1.73 | 1.40 | 0.97 |
+| Both, on a seed drawn after the last change | 10503 | 0.70 | 0.84 | 0.84 | 1.58 | 1.15 | 0.82 |
 
 So the early number gains 0.15 s, and the multicasts the other 0.9 s. The four rounds that remain each cross the mesh and return, which takes at least 0.12 s. `CREATE TABLE AS` still has a round for its staging, and one for its name.
 
