@@ -132,6 +132,9 @@ Background work took 16 to 59 s on five seeds. On these two and 400463, the driv
 
 ## Against the network's bounds
 
+These tables were replaced by runs of `41ad7b9b`, and for 640 nodes under "Rounds" of `aa008a06`. The reruns found two regressions. Two pinned tables of 2 million keys on the 64-node grid had gone from 1.56 to 2.20 times the bound,
+which [joint routing](../design/concurrent-transfers.md) brought back to 1.67; on the mesh they went from 1.58 to 1.71. The band join with a key went from 136 rounds on `8021981c` to 186 on `41ad7b9b`.
+
 ### Rounds
 
 `cargo run --release -p cutwise-experiments -- rounds 1 64 docs/images/rounds.svg` runs the real nodes in one process,
