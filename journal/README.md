@@ -9,6 +9,7 @@ outdated; [the manual](../README.md#documentation) describes today's product.
 Whole runs, with their methods and where the time went.
 
 - [baseline](measurements/baseline.md): The baseline
+- [compatibility](measurements/compatibility.md): Compatibility with earlier releases, and the manual's commands
 - [correctness-cost](measurements/correctness-cost.md): What the correctness fixes cost on the path of every query and write
 - [earlier-benchmarks](measurements/earlier-benchmarks.md): Benchmarks and tests of earlier commits
 - [full-size-final](measurements/full-size-final.md): Full size, on the final design
@@ -117,6 +118,7 @@ One entry for each decision: the problem, the options with their numbers, and wh
 - [open-windows](design/open-windows.md): Windows that end now
 - [parallel-aggregates](design/parallel-aggregates.md): One aggregate on several cores
 - [peak-latency](design/peak-latency.md): Latency of the reference mix at peak
+- [per-key-cliffs](design/per-key-cliffs.md): Queries by key that fell off the one-pass paths
 - [per-key-kernels](design/per-key-kernels.md): The largest node's time for each row of a per-key query
 - [percentile-narrowing](design/percentile-narrowing.md): Percentiles by rounds of counts
 - [percentile-selection](design/percentile-selection.md): Percentiles by selection
