@@ -35,7 +35,7 @@ CUTWISE_BINARY=target/release/cutwise CUTWISE_OLD_BINARY=OLD_BINARY pytest tests
 ```
 
 Eight nodes of `c8142634` were upgraded under writes and queries, in groups of three, four and one, 40 s apart. No acknowledged write was lost, the old nodes logged the documented message, and `cutwise status` succeeded afterwards.
-The test passed in all five undisturbed runs, on four binaries. A sixth run is void, because a concurrent one deleted its directory. The upgrade by the Debian package and systemd was not run.
+The test passed in all four undisturbed runs, each with another binary. A fifth run is void, because a concurrent one deleted its directory. The upgrade by the Debian package and systemd was not run.
 
 ## The manual
 

@@ -2,6 +2,7 @@
 
 The complete tables behind the one-line results of the manual's [cluster](../../docs/performance.md#other-benchmarks), [operator](../../docs/performance-operators.md#other-benchmarks) and
 [test](../../docs/testing.md#results) pages. Each names its commit. A figure in bold was worse than its target. [Past runs](past-runs.md) has still earlier ones.
+The manual's tables [under faults](../../docs/performance.md#under-faults) are of `caf47268`.
 
 ## On 640 nodes
 
