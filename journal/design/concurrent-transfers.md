@@ -62,6 +62,7 @@ A test of the transport shows the queue being dropped. **The gain at full size i
 | A join does not shuffle an input that is already in its partitions | 77311 q28, an as-of join | 81 | 64 |
 
 The first replaces the price of the stalls by that of about five bits for each key and wave. Both were measured in one build, on queries whose predicted plan only that change altered.
+The first also [slowed a band join](../measurements/exchange-targets.md#one-query-became-slower), from 133 to 179 rounds.
 
 ## What failed
 
