@@ -263,8 +263,15 @@ impl<'a> QueryRun<'a> {
         let node_name = topology.get_name(self.node.id);
         let name_node =
             |error: Error| error.add_context(format_args!("node {node_name} is overloaded"));
-        let permit = self.admission.reserve_slot(self.priority.get_share(), has_started);
-        let mut permit = permit.map_err(name_node)?;
+        let mesh = &self.node.mesh;
+        let has_outage = || {
+            let state = mesh.get_link_state();
+            let mut links = state.get_topology().get_links().iter();
+            links.any(|link| !state.is_link_up(link.source, link.target))
+        };
+        let permit =
+            self.admission.wait_for_slot(self.priority.get_share(), has_started, has_outage);
+        let mut permit = record_wait(&self.steps, "a slot", permit).await.map_err(name_node)?;
         let hosts = self.hosts.clone();
         let attempt = match resumed_attempt {
             Some(attempt) => PlannedAttempt { hosts, ..attempt },
@@ -299,12 +306,6 @@ impl<'a> QueryRun<'a> {
             shape: self.shape,
             seconds: attempt.planned.prediction.work_seconds,
             group_key: self.compute_group_key(),
-        };
-        let mesh = &self.node.mesh;
-        let has_outage = || {
-            let state = mesh.get_link_state();
-            let mut links = state.get_topology().get_links().iter();
-            links.any(|link| !state.is_link_up(link.source, link.target))
         };
         let admission = permit.admit_job(self.priority, prediction, has_started, has_outage);
         let cost = record_wait(&self.steps, "admission", admission).await.map_err(name_node)?;

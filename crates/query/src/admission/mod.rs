@@ -18,7 +18,7 @@ use cutwise_runtime::Share;
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::costs::Prediction;
 use self::costs::{Estimate, ShapeCosts};
@@ -148,6 +148,23 @@ impl Admission {
         let sequence = load.allocate_sequence();
         load.slots.insert(sequence, share);
         Ok(QueryPermit { admission: self.clone(), sequence, priority: None })
+    }
+
+    /// As [`Self::reserve_slot`]. Faults hold queries in their slots for seconds, so it waits while
+    /// the mesh `has_outage`.
+    pub(crate) async fn wait_for_slot(
+        self: &Arc<Self>,
+        share: Share,
+        has_started: bool,
+        has_outage: impl Fn() -> bool,
+    ) -> Result<QueryPermit> {
+        let deadline = Instant::now() + OUTAGE_QUEUE_TIMEOUT;
+        loop {
+            match self.reserve_slot(share, has_started) {
+                Err(_) if Instant::now() < deadline && has_outage() => sleep(POLL_INTERVAL).await,
+                result => return result,
+            }
+        }
     }
 
     pub(crate) fn count_ranks(&self) -> usize {

@@ -1,7 +1,6 @@
 use cutwise_job::JobIdGenerator;
 use cutwise_runtime::SharePriority;
 use futures::future::join_all;
-use tokio::time::sleep;
 
 use super::*;
 
@@ -138,4 +137,20 @@ async fn one_slot_of_the_pin_window_admits_all_waiters_of_a_group() {
         let (results, ()) = tokio::join!(join_all((0..30).map(admit_query)), end_pins);
         assert_eq!(results.iter().flatten().count(), expected_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_waits_for_a_slot_only_during_an_outage() {
+    let admission = Admission::new(NodeId(0), AdmissionLimits { max_query_count: 1 }, 0);
+    let (share, start_time) = (Share::new(SharePriority::Normal, 0), Instant::now());
+    let permit = admission.reserve_slot(share, false).unwrap();
+    assert!(admission.wait_for_slot(share, false, || false).await.is_err());
+    assert_eq!(start_time.elapsed(), Duration::ZERO);
+    assert!(admission.wait_for_slot(share, false, || true).await.is_err());
+    assert_eq!(start_time.elapsed(), OUTAGE_QUEUE_TIMEOUT);
+    let release_slot = async {
+        sleep(Duration::from_secs(5)).await;
+        drop(permit);
+    };
+    assert!(tokio::join!(admission.wait_for_slot(share, false, || true), release_slot).0.is_ok());
 }
