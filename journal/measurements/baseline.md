@@ -9,6 +9,25 @@ SEED=4173 KIND=mesh taskset -c 0-7 benchmarks/reference.sh 640 50000 \
     --scenario shapes,steady,burst,peak --duration 24 --timeout 30
 ```
 
+## Against `c8142634` and `41ad7b9b`
+
+The same command with seed 27361. Three sets of 8 cores of one 32-core AMD EPYC virtual machine each ran the three commits in turn, in a rotated order. A PostgreSQL benchmark used the other 8 cores. A run was
+stopped after 235 s. The cells have all three runs, and no answer in a reported scenario was wrong.
+
+| Figure | Baseline | `c8142634` | `41ad7b9b` |
+| --- | --- | --- | --- |
+| Ready, s | 20, 16, 23 | 30, 37, 32 | **Not within 235 s, in all three** |
+| Memory when ready, MiB | 2,813, 2,792, 2,831 | 3,427, 3,372, 3,418 | |
+| First runs, median, s | 0.29, 0.30, 0.30 | 0.30, 0.31, 0.33 | |
+| First runs, maximum, s | 1.54, 1.51, 1.58 | 0.86, 0.96, 0.93 | |
+| Steady, median of 12, s | 0.40, 0.41, 0.42 | 0.39, 0.40, 0.43 | |
+| Steady writes, p99, s | 0.26, 0.37, 0.25 | 0.41, 0.46, 0.45 | |
+| Burst of 30, maximum, s | 13.9, 13.0, 13.5 | 4.6, 5.2, 4.6 | |
+| Peak, misses of 120 | 105, cut off, cut off | 19, 36, 68 | |
+| CPU time of all nodes, s | 1,320, cut off, cut off | 795, 842, 833 | |
+
+With 80 nodes a core, `41ad7b9b` has no figures, which is a regression.
+
 ## Against `faf4dea`, `d0c88f3` and `bf636da`
 
 Each of ten idle 8-core machines ran the command once on each commit, with seed 48311, in a rotated order in which `bf636da` was never
