@@ -1,6 +1,6 @@
 # Compatibility with earlier releases, and the manual's commands
 
-All runs used real processes on one 32-core machine with a load of about 65. The new binary was a release build of `41ad7b9b` in a fresh clone. Its `dev` build gave the same results.
+All runs used real processes on one 32-core machine with a load of about 65. The new binary was a release build of `41ad7b9b` in a fresh clone. Its `dev` build gave the same results, and so did a release build of `7482d33e`, apart from the manual's commands, which were not repeated.
 
 ## Data directories and backups
 
@@ -35,7 +35,7 @@ CUTWISE_BINARY=target/release/cutwise CUTWISE_OLD_BINARY=OLD_BINARY pytest tests
 ```
 
 Eight nodes of `c8142634` were upgraded under writes and queries, in groups of three, four and one, 40 s apart. No acknowledged write was lost, the old nodes logged the documented message, and `cutwise status` succeeded afterwards.
-The test passed in all four undisturbed runs, each with another binary. A fifth run is void, because a concurrent one deleted its directory. The upgrade by the Debian package and systemd was not run.
+The test passed in all five undisturbed runs, each with another binary. A sixth run is void, because a concurrent one deleted its directory. The upgrade by the Debian package and systemd was not run.
 
 ## The manual
 
