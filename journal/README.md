@@ -12,6 +12,7 @@ Whole runs, with their methods and where the time went.
 - [compatibility](measurements/compatibility.md): Compatibility with earlier releases, and the manual's commands
 - [correctness-cost](measurements/correctness-cost.md): What the correctness fixes cost on the path of every query and write
 - [earlier-benchmarks](measurements/earlier-benchmarks.md): Benchmarks and tests of earlier commits
+- [exchange-targets](measurements/exchange-targets.md): The targets of the exchanges, on new seeds
 - [full-size-final](measurements/full-size-final.md): Full size, on the final design
 - [full-size-groups](measurements/full-size-groups.md): Full size with job groups, time windows and per-key kernels
 - [full-size-history](measurements/full-size-history.md): The main job on 35 billion rows
