@@ -26,7 +26,9 @@ stopped after 235 s. The cells have all three runs, and no answer in a reported 
 | Peak, misses of 120 | 105, cut off, cut off | 19, 36, 68 | |
 | CPU time of all nodes, s | 1,320, cut off, cut off | 795, 842, 833 | |
 
-With 80 nodes a core, `41ad7b9b` has no figures, which is a regression.
+With 80 nodes a core, `41ad7b9b` has no figures, which is a regression. One further run of `7482d33e` started two such clusters at once. On 24 cores, it was ready after 15 s, with 4,606 MiB and 149 s of CPU time, and its
+39 first runs were exact, with a median of 0.23 s and a maximum of 0.80 s. On 8 cores, it was not ready after 85 s. Those cores stayed busy in user code, at a load average of over 400, and all 640 nodes
+warned that they accept no client until they reach their cluster or a majority of its catalog voters has started. No other warning was logged. The cause and the commit that introduced it are not known.
 
 ## Against `faf4dea`, `d0c88f3` and `bf636da`
 
