@@ -25,6 +25,27 @@ The peers were tuned on one node of 15 million rows, by CPU time on a busy machi
 
 More tuning would gain more. The one by-key plan that uses ClickHouse's arrays, `reading_gaps`, takes a tenth of DuckDB's time, and most other by-key plans are only translations.
 
+## 640 full-size nodes
+
+The hand-written plans on DuckDB ran 13 shapes on the 80 machines of a full-size run of cutwise, with the same literals and client nodes. Every answer was exact. The conditions were not identical. cutwise's times are the
+first runs of that cluster, beside writes and with four windows that include the present, and its nodes emulated their own links. The peer had no writes, and used the relay. No other peer ran at this size.
+
+| Class | Shape | cutwise | DuckDB | Speedup |
+| --- | --- | --- | --- | --- |
+| recent | `load_per_region` | 0.234 | 0.355 | 1.5 |
+| recent | `latest_faults` | 0.221 | 0.364 | 1.6 |
+| recent | `faults_per_cause` | 0.589 | 0.558 | 0.9 |
+| recent | `silent_meters_per_tariff` | 0.171 | 0.326 | 1.9 |
+| recent | `open_switches_per_kind` | 0.258 | 0.759 | 2.9 |
+| recent | `daily_load_of_customer` | 0.265 | 1.245 | 4.7 |
+| recent | `faults_of_nearby_nodes` | 0.022 | 0.032 | 1.5 |
+| recent | `fault_free_length_per_region` | 0.222 | 0.686 | 3.1 |
+| history | `monthly_revenue_per_class` | 0.492 | 2.691 | 5.5 |
+| history | `data_quality_per_substation` | 0.462 | 1.622 | 3.5 |
+| history | `voltage_histogram` | 0.606 | 1.697 | 2.8 |
+| history | `worst_sections` | 0.340 | 1.480 | 4.4 |
+| history | `switch_operations_by_weekday` | 0.476 | 2.829 | 5.9 |
+
 ## 24 full-size nodes
 
 Seed 70913, with `--model-rows 5000 --variant-factor 0.1`. The cells have seconds, and kB on the busiest link. The speedup is over the fastest peer. Each peer ran once. Trino ran 19 shapes, about every third one, on
