@@ -30,6 +30,11 @@ fn query_warns_of_a_loss_that_is_recorded_and_resolved_while_it_runs() {
 }
 
 #[test]
+fn home_notices_one_entry_that_it_has_lost_after_a_handover() {
+    check_simulation("--first-seed=760002755");
+}
+
+#[test]
 fn promises_hold_in_further_outages() {
     check_simulation("--schedule=outage --first-seed=750 --seed-count=48");
 }

@@ -213,9 +213,12 @@ fn check_watermark(context: &Context, state: &CopyState) -> Result<()> {
     let (position, watermark) = (state.get_last_position(), state.log.get_bounds().watermark);
     // A configuration reaches a candidate before the home's disk, so one lost disk can lose it.
     // Each incarnation begins with one, and a change of the candidate list is another.
-    let logged = &state.fragment.candidates;
-    let has_new_list =
-        !logged.is_empty() && logged != context.get_configuration().get_candidates(context.node);
+    // A handover changes the list too, but after its position, so it explains no entry up to there.
+    let (logged, configuration) = (&state.fragment.candidates, context.get_configuration());
+    let handover = configuration.handovers.get(&context.node);
+    let has_new_list = !logged.is_empty()
+        && logged != configuration.get_candidates(context.node)
+        && handover.is_none_or(|handover| position >= handover.position);
     let configuration_count =
         watermark.incarnation.saturating_sub(position.incarnation) + u64::from(has_new_list);
     if watermark <= position || watermark.sequence <= position.sequence + configuration_count {
