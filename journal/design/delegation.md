@@ -65,7 +65,7 @@ The question for a second full-size run was what the first design gains there. S
 | Storm: nodes above 90% of their core | 3 to 26 | 0 to 4 |
 
 The peak compares the setting on one cluster, and **shows no gain**: single slow nodes bounded it, which the first design ignored. The storm's columns are different clusters. The second has warm screens, open windows, and
-the change below, so it is not this mechanism's gain alone. All seven of its refusals named the nodes of one machine that ran at half speed. [The final run](../measurements/full-size-final.md) has the present design.
+the change below, so it is not this mechanism's gain alone. All seven of its refusals named the nodes of one machine that ran at half speed. [The final run](../measurements/full-size-final.md) has the present design, and one pair of runs in which it did harm.
 
 ## Equal scans of several coordinators
 
