@@ -175,5 +175,3 @@ One run on the line passed the 145 s limit for a whole run; its machine waited 4
   synced at start, which is the probable cause; it was not isolated.
 - The median first-time query became 0.03 s slower, for a reason that was not found.
 - A line uses over three times the memory of the other topologies. [node-cpu.md](../design/node-cpu.md#the-line) has the cause.
-
-On another, faster machine, the same 640 nodes of `7482d33e` became ready on 8 cores after 37 s, with 236 s of CPU time, in one run. So the failure depends on the cores' speed.

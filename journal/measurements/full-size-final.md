@@ -406,6 +406,8 @@ The larger backup and the exports did not run: I had not given the driver its `-
 On `7482d33e`, 20,159 of 20,160 fresh simulation seeds and all 1,920 of eight further schedules passed. Seed 760002755 lost an acknowledged write without a warning. A sealed home had replaced its absent candidates, and its device was then rolled back
 by one entry. The check of its log allows one missing entry if the list of candidates has changed, and took the handover's list for that entry. My first fix guarded the replacement, which had been right. The seed is now a test.
 
+The reference mix, which [did not start on 8 cores](baseline.md) of one machine, became ready on 8 cores of another after 37 s, in one run of `7482d33e`. I did not find the cause.
+
 ## What stands in the way
 
 | Target | Measurement |
