@@ -1,5 +1,93 @@
 # Checking the promises on real machines
 
+## The release check
+
+A model that wrote none of the engine listed the promises of the manual, recorded what clients sent and received while nodes failed under load, and checked the record.
+The results are of a release build of commit `7482d33e`, with all nodes on one 32-core machine. **No run had a lost write, or a wrong, stale or partial answer.**
+One scenario missed its availability limit, and [two defects remain](#what-the-check-found).
+
+### Scenarios of `tools/history`
+
+Each ran once on each commit with seed 1 and its own limits, on 12 nodes in network namespaces: `run_namespaces.py BINARY DIRECTORY SCENARIO --nodes 12`. `restore_points` ran on six, with `run-local`.
+That script, `--overlapping-faults` and `analytics` enforce only the claims that are independent of speed. The counts are of `7482d33e`.
+
+| Scenario | Faults | Acknowledged writes | Answers | `7482d33e` | `86bbf59e`, on a saturated machine |
+| --- | ---: | ---: | ---: | --- | --- |
+| `churn` | 50 | 11,765 | 2,719 | Passed | **`availability`, `recovery`, `partition`** |
+| `distributed` | 50 | 11,663 | 1,903 | Passed | **`availability`, `recovery`, `partition`** |
+| The same, with `--overlapping-faults` | 78 | 4,697 | 854 | Passed | Passed |
+| `lifecycle` | 42 | 10,466 | 1,856 | Passed | **`availability`, `partition`** |
+| `analytics` | 20 | 11,224 | 1,377 | Passed | Passed |
+| `blackout` | 4 | 3,529 | 565 | Passed | Passed |
+| `restoration` | 2 | 4,386 | 684 | Passed | Passed |
+| `partition` | 2 | 3,822 | 614 | **`availability`** | **`availability`, `partition`** |
+| `restore_points` | 7 | 927 | 410 | Passed | Not run |
+| The same, with `WITH_REPLICATED_TABLE=1` | 7 | 926 | 410 | **`backup`** | Passed |
+
+- **`partition`:** 98.46% of the required writes succeeded, against a limit of 99%. Commits `58012e47` and `041697e5` fail it too, with 98.57% and 98.42%. Two homes reached neither a candidate nor a quorum,
+  and a third had not reconciled with its new candidates. The manual allows those refusals, but the checker counts each write with a reachable neighbour. The check is unchanged.
+- **`backup`:** the replicated table's clients had dropped a column, so two restores were refused, [as documented](../../docs/backup.md#restore). The checker does not expect that. The run without those clients followed this failure.
+- **`86bbf59e`:** compilers shared the machine. Planning took 200 to 330 ms instead of about 1 ms, and a separate cluster without faults lost its quorum, which ended one run of the refill test below.
+  Later in those runs, a probe of 10 ms of CPU took up to 599 ms; in the median, the slowest of ten took 73 ms, against 10 ms during the runs of `7482d33e`. That suggests the cause, but the commits differ too.
+
+### Promises
+
+*History* means the claims of the scenarios above. The other checks are one-off scripts on 4 to 8 processes with a proxy on each link, and a seed drawn after the build. They are not in the repository.
+
+| Promise | How it was checked | Commit | Result |
+| --- | --- | --- | --- |
+| 1. An acknowledged write is durable on two nodes | History: `durability`, `refusal` and `atomicity`, with empty, old, corrupted and full disks | `7482d33e` | Held |
+| 2. One snapshot has every acknowledged write, in order | History: `freshness`, `order` and `monotonicity`. 3,099 filtered answers under 18 faults. 1,576 answers with a write after the pin and a marker behind a 350 ms link | `7482d33e` | Held |
+| 3. An answer is exact or refused | History: `exactness`. Against DuckDB, 1,452 joins and windows on frequent keys and 1,385 queries by key, under 49 faults | `7482d33e` | Held |
+| 4. An unreachable fragment is never left out | History: `completeness` and `diagnostics` | `7482d33e` | Held |
+| A crash neither drops nor doubles a partial aggregate | The same, with kills during queries | `7482d33e` | Held |
+| A query waits `cutwise.unavailable_timeout` | 200 statements around kills, pauses and partitions, with a timeout of 4 s | `7482d33e` | Held: 4.0 to 6.0 s. On `86bbf59e`, three writes to several homes that began just before the fault failed sooner; a prepare waits only 0.5 s |
+| Delegation changes no answer | 21,000 delegated pipelines, 59 of them unforced on one-core nodes, beside updates that keep row counts, DDL, snapshots, expiry and faults. 52 steps with own writes, views, roles and time zones, forced and off | `7482d33e` | Held |
+| A cancelled query leaves no work or memory | History: `cleanup`. 81 queries with short timeouts among the delegated ones | `7482d33e` | Held. In one run, 30 bytes stayed for about a minute |
+| A write to several homes commits on all or none | History: `distributed`. 1,265 transactions with savepoints and timeouts against a model, under 20 faults of links and relays | `7482d33e` | Held |
+| Of two concurrent refills, the later fails | 400 interleavings of `TRUNCATE`, `DELETE`, `INSERT`, `COPY`, savepoints and DDL, of which 134 had a form that gets `0A000`. 219 refills under faults | `7482d33e` | Held |
+| A transaction's snapshot and a restore point never change | History: `repeatability`. About 700 further reads beside updates and faults | `7482d33e` | Held |
+| A snapshot waits only for the tables that it reads | Eight clients that write to several homes without a gap, on 40 ms links | `7482d33e` | Held within 2.6 s, where the manual says 2 s and a round trip. **Beside a write with a lost outcome, it took 12.9 s** in one of three runs |
+| A restore equals its restore point | History: `backup` | `7482d33e` | Each restore that ran was equal |
+| Replicated tables keep the four promises | `replicated.py`, and 1,846 reads under 36 faults | `7482d33e` | Held |
+| `VACUUM FULL` erases deleted rows of replicated tables | 12 cases with a restore point, an open snapshot, an absent node or a blackout. The file of the row's insertion must be gone from all five nodes | `7482d33e` | Held. The values of a dropped column stay, which the manual does not rule out |
+| A forced recovery keeps a write's outcome, and answers warn | A commit in doubt on two cut-off homes, two replaced voters and two lost nodes that return. Six runs, in three of which the homes learned the outcome before the recovery | `7482d33e` | Held, apart from the diverged rows below |
+| Expiry deletes only expired rows | 419 answers beside writes to several homes and 12 kills. History: `analytics` | `7482d33e` | Held |
+| An export is complete or refused | 12 exports of 1.5 million rows under faults | `7482d33e` | 11 were complete. One was refused after every copy of its transaction's snapshot had restarted, as documented |
+| Statements of a group do not affect each other | Over 8,000 statements, 150 at a time, beside DDL, revocations, errors and 12 faults | `7482d33e` | Held |
+| DDL, roles and privileges apply on every node | History: `catalog` and `access` | `7482d33e` | Held |
+| Service continues through a crash, a blackout and a lost node | History: `recovery`, `progress`, `procedure`, `permanent_loss`, `blackout` and `redundancy` | `7482d33e` | Held. In `churn`, all 2,097 required queries succeeded, the slowest in 1.5 s |
+| Writes continue beside a partition | History: `availability`, `partition` and `handover` | `7482d33e` | **`availability` failed** in `partition` |
+| A write to several homes needs only those homes and the voters | Two healthy homes write while queries of their table are refused for a third | `7482d33e` | **Broken**; see below |
+
+### What the check found
+
+| Commit | Finding | State |
+| --- | --- | --- |
+| Just before `05a3ba4b` | Two refills of an empty table with one home both committed, if one truncated several tables | Fixed by `8021981c` |
+| Just before `05a3ba4b` | With forced delegation, tiny fragments inflated the CPU estimates, and 45 of about 990 statements got a false `53000` | Fixed by `94fc45fe` |
+| `041697e5` | Without any fault, reads starved beside eight clients that write to several homes. On 40 ms links a query took 76 to 90 s, against a median of 2 to 4 s on `58012e47`, and a snapshot of an unrelated table failed after 40 s | Fixed by `34b2d403`: 0.3 s in the median, and at most 3.0 s |
+| `7482d33e` | That fix also pauses writes for a query that is refused for another reason. Inserts into two healthy homes took up to 9 s, and one failed with `57P03`. On `86bbf59e` they took 0.3 s | **Open**, in the [known issues](../../docs/known-issues.md) |
+| `041697e5` | After `--acknowledge-loss` aborts a committed `UPDATE`, a returning replica lists its old rows as deleted, and its new rows nowhere. Following `cutwise status` would have deleted 20 rows | **Open**, in the known issues. The advice has changed |
+
+### Review of changed tests
+
+| Change | As strict as before? |
+| --- | --- |
+| Simulated clients wait for login on an empty node | Yes. They call `wait_until_synchronized`, as the server does before it accepts a client. No client of a real erased node got `42P01` for an existing table |
+| The benchmark checks an open window between two bounds | **Looser beside concurrent writes,** although it reports `exact`. Without one, it rejected all 160 planted wrong answers. With a batch in flight on every node, it rejected each stale answer, omitted fragment and missing or repeated row, but accepted 10 of 21 values that were too high by one, and 3 of 14 doubled fragments. Any error smaller than the concurrent writes can pass |
+| The scripts that reproduce earlier bugs | None was changed |
+
+### Not checked
+
+- Commit `8e5a09f7`, which followed the build, and changes when a starting home reports a possible loss.
+- Separate machines, and so a real power loss, failing syncs, slow disks, clock skew and suspended guests. A kill keeps unsynced writes.
+- More than 12 nodes, and with them speed, rounds and the balance of links. The [benchmarks](../../docs/benchmarks.md) measure those.
+- Adding and removing nodes, upgrades, retention under wrong clocks, TLS, certificate revocation and login limits.
+- SQL beyond these workloads, client libraries, file formats, the dashboard and the limits on sizes, which have [their own tests](../../docs/testing.md).
+
+The rest of this entry describes the checks of earlier commits.
+
 ## Problem
 
 The simulation runs the real protocols, but on in-memory links and disks, and with a model written
