@@ -401,10 +401,10 @@ The larger backup and the exports did not run: I had not given the driver its `-
 ## Fault scenarios
 
 [The manual](../../docs/performance.md#under-faults) has the figures: commit `041697e5`, seeds 47210 and 47211. They precede the change of the node on which long gathers meet, which was made for the timeouts in that table. The run with a satellite bridge failed before its load, on
-[a fault of `ANALYZE`](../design/delegation.md#the-fault-scenarios), and was not repeated. The slowest of four gathers under crashes took 69 s on one mesh. A write without queries took 25 ms (target 17), and a link byte count of 12.0 and 19.2 for each answered byte under flaps (target 15).
+[a fault of `ANALYZE`](../design/delegation.md#the-fault-scenarios). Its row is from `9d23c477`, with the fix. The slowest of four gathers under crashes took 69 s on one mesh. A write without queries took 25 ms (target 17), and a link byte count of 12.0 and 19.2 for each answered byte under flaps (target 15).
 
 On `7482d33e`, 20,159 of 20,160 fresh simulation seeds and all 1,920 of eight further schedules passed. Seed 760002755 lost an acknowledged write without a warning. A sealed home had replaced its absent candidates, and its device was then rolled back
-by one entry. The check of its log allows one missing entry if the list of candidates has changed, and took the handover's list for that entry. My first fix guarded the replacement, which had been right. The seed is now a test.
+by one entry. The check of its log allows one missing entry if the list of candidates has changed, and took the handover's list for that entry. My first fix guarded the replacement, which had been right. The seed is now a test. With the fix, 300 fresh seeds of each of five schedules with outages and recoveries passed.
 
 The reference mix, which [did not start on 8 cores](baseline.md) of one machine, became ready on 8 cores of another after 37 s, in one run of `7482d33e`. I did not find the cause.
 
