@@ -9,6 +9,45 @@ SEED=4173 KIND=mesh taskset -c 0-7 benchmarks/reference.sh 640 50000 \
     --scenario shapes,steady,burst,peak --duration 24 --timeout 30
 ```
 
+## Against `c8142634` and `13ce8f9c`, on 24 cores
+
+The three commits ran in turn, three times, always in the order of the columns, on an otherwise idle 32-core AMD EPYC virtual machine with 128 GiB. Each used its own release build
+as the driver. These runs have 24 cores, because recent commits do not become ready on 8 (see the next section), and half the usual duration, so they are not comparable with the other sections.
+
+```sh
+SEED=52907 KIND=mesh taskset -c 0-23 benchmarks/reference.sh 640 50000 \
+    --scenario shapes,steady,burst,peak --duration 12 --timeout 30
+```
+
+The cells have all three runs. Every answer was exact, and no query or write missed. Bold marks a median of `13ce8f9c` that is worse than all three runs of at least one other commit.
+
+| Figure | Baseline | `c8142634` | `13ce8f9c` |
+| --- | --- | --- | --- |
+| Ready, s | 11, 8, 12 | 19, 19, 22 | **13, 19, 15** |
+| Memory when ready, MiB | 2,818, 2,779, 2,793 | 3,394, 3,394, 3,376 | **4,581, 4,540, 4,657** |
+| 39 first runs, median, s | 0.245, 0.243, 0.248 | 0.216, 0.215, 0.222 | **0.224, 0.241, 0.220** |
+| First runs, maximum, s | 3.87, 3.87, 3.88 | 0.64, 0.64, 0.66 | 0.66, 0.45, 0.66 |
+| Steady, median of 6, s | 0.247, 0.246, 0.254 | 0.241, 0.248, 0.245 | 0.242, 0.247, 0.243 |
+| Steady, maximum, s | 0.59, 0.59, 0.61 | 0.29, 0.30, 0.31 | 0.29, 0.31, 0.27 |
+| Steady writes, median, ms | 14, 14, 15 | 26, 27, 28 | **27, 28, 27** |
+| Steady writes, p99, ms | 147, 146, 158 | 190, 207, 214 | 58, 62, 71 |
+| Burst of 30, median, s | 1.35, 1.17, 1.30 | 1.39, 1.54, 1.57 | **3.33, 4.20, 1.69** |
+| Burst of 30, maximum, s | 1.89, 1.76, 2.99 | 1.56, 1.76, 1.78 | **3.63, 4.46, 2.57** |
+| Writes during the burst, p99, s | 1.26, 1.05, 1.19 | 1.26, 1.49, 1.57 | 0.66, 0.78, 0.90 |
+| Peak, median of 60, s | 0.40, 0.38, 0.40 | 0.40, 0.37, 0.42 | **0.42, 0.46, 0.36** |
+| Peak, maximum, s | 1.62, 1.58, 1.62 | 0.86, 1.03, 1.01 | 1.00, 1.08, 0.92 |
+| Peak, missed queries and writes | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Peak writes, median, ms | 24, 21, 39 | 75, 77, 119 | **43, 113, 29** |
+| Peak writes, p99, ms | 325, 306, 413 | 480, 610, 748 | **429, 756, 318** |
+| CPU time of all nodes, s | 395, 394, 471 | 473, 481, 551 | **555, 667, 535** |
+| Memory at the end, MiB | 5,739, 5,620, 5,920 | 4,706, 4,721, 4,680 | **7,163, 7,172, 7,005** |
+
+The machine waited 92 s for host CPUs in the second run of `13ce8f9c`, 18 s in the third runs of the other two together, and at most about 3 s otherwise.
+
+- Against `c8142634`, the medians of the three runs show regressions: the slowest query of the burst takes 2.1 times as long, memory at the end is 52% higher, and CPU time is 15% higher. The causes were not isolated.
+- The p99 of steady writes fell from 207 to 62 ms, and start-up from 19 to 15 s.
+- A peak of 12 s on 24 cores overloads none of the commits, so it does not show how they behave under overload.
+
 ## Against `c8142634` and `41ad7b9b`
 
 The same command with seed 27361. Three sets of 8 cores of one 32-core AMD EPYC virtual machine each ran the three commits in turn, in a rotated order. A PostgreSQL benchmark used the other 8 cores. A run was
