@@ -3,7 +3,7 @@
 ## The release check
 
 A model that wrote none of the engine listed the promises of the manual, recorded what clients sent and received while nodes failed under load, and checked the record.
-The results are of a release build of commit `7482d33e`, with all nodes on one 32-core machine. **No run had a lost write, or a wrong, stale or partial answer.**
+The results are of a release build of commit `7482d33e`, with all nodes on one 32-core machine, and the scenarios were [repeated on `9d23c477`](#the-repetition-on-commit-9d23c477). **No run had a lost write, or a wrong, stale or partial answer.**
 One scenario missed its availability limit, and [two defects remain](#what-the-check-found).
 
 ### Scenarios of `tools/history`
@@ -60,6 +60,17 @@ That script, `--overlapping-faults` and `analytics` enforce only the claims that
 | Writes continue beside a partition | History: `availability`, `partition` and `handover` | `7482d33e` | **`availability` failed** in `partition` |
 | A write to several homes needs only those homes and the voters | Two healthy homes write while queries of their table are refused for a third | `7482d33e` | **Broken**; see below |
 
+### The repetition on commit 9d23c477
+
+After these runs, the simulation found a home that silently lost an acknowledged write after a handover and a rollback of its device. Commit `8e5a09f7` fixes that. By reading, it can only add a refusal, and only
+for a log that ends before the handover's position. The checks with restarts and damaged disks then ran once more.
+
+| Check | Result |
+| --- | --- |
+| The first nine scenarios above, with the same seed and limits: 255 faults, 62,319 acknowledged writes and 10,986 answers | Eight passed. **`partition` failed `availability` again,** with 98.50%. No node reported a lost write |
+| Writes to several homes, refills, snapshots, replicated tables, delegation and fences, under 55 faults | No violation |
+| Two forced recoveries beside a commit in doubt | All homes applied the commit |
+
 ### What the check found
 
 | Commit | Finding | State |
@@ -80,7 +91,7 @@ That script, `--overlapping-faults` and `analytics` enforce only the claims that
 
 ### Not checked
 
-- Commit `8e5a09f7`, which followed the build, and changes when a starting home reports a possible loss.
+- The case that `8e5a09f7` fixes, a rollback of a device after a handover. The old disks here are copies of files.
 - Separate machines, and so a real power loss, failing syncs, slow disks, clock skew and suspended guests. A kill keeps unsynced writes.
 - More than 12 nodes, and with them speed, rounds and the balance of links. The [benchmarks](../../docs/benchmarks.md) measure those.
 - Adding and removing nodes, upgrades, retention under wrong clocks, TLS, certificate revocation and login limits.
